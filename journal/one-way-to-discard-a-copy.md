@@ -53,6 +53,9 @@ It becomes the better design once version 2 is no longer supported, since lineag
 - That every voter of an upgrade returns. A run of random faults emptied one disk and killed another node, which then kept 44 files for good. A fork needs the restored disk in a bare majority on both sides, so `log/trust` now also lists
   the peers that no range has needed in that way since all last met. A file need not await one of those, and is quiet at once if all its other voters are such. The price is that a fork by two restored disks, of which no node has word, may be saved with no alarm.
   An independent test of this rule, by a model, showed that one disk is enough if its node was cut off from two others. A node judges by whom it hears itself, and not by who acknowledged the write. That is open.
+- That this list was enough. The same fault test failed again, with a node that was paused while a peer's old disk was refused and rejoined under a new ID. On waking it found every peer silent, emptied its list, and kept 35 files that awaited the old ID for good.
+  A file now awaits no node that has been replaced, unless a recovery gave it up or it is known to have been trusted as an old disk. The price is that wiping a restored disk ends the alarm, if every node that met it has restarted. The file stays.
+  Keeping word of an old disk on disk would close both gaps, and would let the list go.
 
 ## What it costs
 

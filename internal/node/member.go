@@ -94,7 +94,7 @@ func (p *process) newMember(view *membership.View, lobby *lobby, held *marker.Ma
 		Driver: &m.driver, Delay: func() time.Duration { return m.store.Repairer.Delay() },
 	})
 	m.store, err = store.New(store.Config{
-		Node: m.id.Node, Process: m.id.Process, Copied: m.id.Copied, Excused: m.excused, Failed: func(err error) { m.fail(err) },
+		Node: m.id.Node, Process: m.id.Process, Copied: m.id.Copied, Excused: m.excused, Replaced: m.replaced, Failed: func(err error) { m.fail(err) },
 		Incarnation: held.Incarnation(), TrustDisk: p.cfg.TrustDisk, Synced: held.Advance, Failover: p.cfg.Failover,
 		FS: p.cfg.FS, LogDir: p.dir.LogPath(), Engine: m.engine, Driver: &m.driver,
 		History: history.Open(p.cfg.FS, p.dir.HistoryPath(), p.cfg.Clock.Now().Mono, p.log),

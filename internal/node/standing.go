@@ -80,6 +80,11 @@ func (m *member) saveMisleaders(ctx context.Context) {
 	})
 }
 
+func (m *member) replaced(peer ranges.NodeID) bool {
+	record, _ := m.tracker.View().Node(peer)
+	return record.Gone() && !record.Lost
+}
+
 // excused reports whether a copy need not wait for a peer. That takes an operator's
 // word, since a peer that is merely silent or succeeded may yet bring proof.
 func (m *member) excused(peer ranges.NodeID) bool {

@@ -13,6 +13,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/disk"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/loop"
@@ -214,6 +215,26 @@ func TestAVoterThatHasGoneForGoodLeavesAnAlarmOnlyIfAMajorityNeededIt(t *testing
 		behind.Lifecycle.Forget(withoutNode(holder, behind))
 		if c.advance(3 * time.Second); (behind.lacksAlarm() == nil) != needed || len(behind.keptFiles())+len(behind.untracedFiles()) != 1 {
 			t.Errorf("with the voter needed %t, the alarm is for %v, and %v are quiet", needed, behind.keptFiles(), behind.untracedFiles())
+		}
+	}
+}
+
+func TestAnAlarmThatAwaitsAVoterEndsOnceThatIsReplaced(t *testing.T) {
+	c, holder := newTrustingSite(t, version.V2, voters(5)...)
+	others := c.around(holder)
+	behind, gone := others[0], others[1]
+	c.halt(others[2:]...)
+	c.advance(13 * time.Second)
+	c.halt(c.nodes...)
+	for _, n := range c.around(gone) {
+		c.boot(n, c.image(n))
+	}
+	c.advance(5 * time.Second)
+	behind.Lifecycle.Forget(withoutNode(holder, behind))
+	for _, replaced := range []bool{false, true} {
+		behind.loop.Replaced = func(node ranges.NodeID) bool { return replaced && node == gone.loop.Node }
+		if c.advance(3 * time.Second); (behind.lacksAlarm() == nil) == replaced || len(behind.keptFiles())+len(behind.untracedFiles()) != 1 {
+			t.Errorf("with the voter replaced %t, the alarm is for %v, and %v are quiet", replaced, behind.keptFiles(), behind.untracedFiles())
 		}
 	}
 }

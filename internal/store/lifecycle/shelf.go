@@ -88,12 +88,15 @@ func (s *Service) shelfOfUntraced(desc *ranges.Descriptor) Shelf {
 	return Shelf{awaits: awaits}
 }
 
-// awaitedRun is runTogether for a Shelf's nodes.
+// awaitedRun is runTogether for a Shelf's nodes. One that has been replaced will never run again, so the others
+// speak for it: any that met it as an old disk says so.
 func (s *Service) awaitedRun(awaits string) (seem, met bool) {
 	all, but, _ := strings.Cut(awaits, butMark)
-	nodes := awaited(all)
+	nodes := slices.DeleteFunc(awaited(all), func(node ranges.NodeID) bool {
+		return s.loop.Replaced != nil && s.loop.Replaced(node) && !slices.Contains(s.forks.oldDisks, node)
+	})
 	for _, spared := range awaited(but) {
-		if _, present := s.present[spared]; spared != 0 && !present && !slices.Contains(s.forks.oldDisks, spared) {
+		if _, present := s.present[spared]; spared != 0 && !present && slices.Contains(nodes, spared) && !slices.Contains(s.forks.oldDisks, spared) {
 			return s.runTogether(slices.DeleteFunc(nodes, func(node ranges.NodeID) bool { return node == spared }))
 		}
 	}

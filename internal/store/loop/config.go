@@ -80,6 +80,8 @@ type Config struct {
 	Copied bool
 	// Excused, if set, names the peers that a copy does not wait for. It must not block.
 	Excused func(ranges.NodeID) bool
+	// Replaced, if set, names the peers whose places new nodes have taken, with no recovery. It must not block.
+	Replaced func(ranges.NodeID) bool
 	// Synced, if set, is told the log's position after each sync, by a worker, before anything in it is acknowledged.
 	Synced func(ranges.LogPosition)
 	// Failover, if set, is told that a peer which serves requests may be about to be replaced. It must not block.
