@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
-	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
@@ -207,8 +207,10 @@ func (s *Service) Rebuild(ctx context.Context, source *Service, b Range) error {
 		leftOut = []keys.Span{b.Desc.Span}
 	}
 	if b.Source == nil && !b.Desc.System() {
-		// The keys may come back from a backup, without the IDs of its writes. No range takes an ID from further ahead than this.
-		staged.State.Mark = s.peers.Now().Add(batch.IDLifetime)
+		// The keys may come back from a backup, without the IDs of its writes.
+		// The margin covers the clocks' skew. While it lasts, a new write that has to be retried ends as unknown.
+		const margin = time.Second
+		staged.State.Mark = s.peers.Now().Add(margin)
 	}
 	// The cluster's own records are made again from the nodes' caches.
 	switch {
