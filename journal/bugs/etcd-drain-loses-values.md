@@ -43,4 +43,21 @@ Responses can take up to a quarter of the memory budget more before long request
 `TestADrainHasOnlyRewrittenValuesKeptForARetry` in `internal/gateway/etcdkv`, whose steps drew 50 MB without the fix, and
 `TestWhatIsGatheredDoesNotHoldUpTheRequestsThatFinishIt` in `internal/admission`.
 
-A deadline midway is open as `deadline-loses-deleted-values`, which `TestADeleteThatMeetsItsDeadlineLosesNoValue` shows.
+## Giving up while the caller still waits
+
+A later reading, by a model, found that the node itself could end the call midway: after 15 s if the caller had set no deadline, and at once if a step was refused for memory or a full disk,
+or if the directory did not answer. Now a call that has deleted a value repeats each refused step until its caller's deadline. With none it goes on for the ten minutes in which a step can be retried safely.
+`TestADrainThatHasBegunOutlastsRefusals` fails without that. The call keeps its values in memory for that long, within the budget for gathering.
+
+## Why the caller's own deadline cannot be fixed
+
+The values travel only in the answer, and the answer must follow the delete. A deadline or a broken connection can always come between the two, and etcd's API has no request ID by which to ask again.
+etcd 3.4.16 does the same: with 50 values of 1 MB and deadlines of 10, 20 and 40 ms, `etcdctl del --prefix --prev-kv` timed out three times of three, and no key was left.
+
+Three ways to narrow it were dropped on paper:
+
+- Answering with success just before the deadline, with the values so far, would acknowledge a delete that has left keys behind. That is a wrong answer, where today's error is true.
+- Putting the values back would revive keys that another client has since been told are gone.
+- The details of an error travel in a trailer, which clients limit to as little as 8 KiB, and which none of etcd's reads.
+
+So it stays as `deadline-loses-deleted-values`, which `TestADeleteThatMeetsItsDeadlineLosesNoValue` shows.

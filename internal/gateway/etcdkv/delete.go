@@ -2,15 +2,18 @@ package etcdkv
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"sort"
+	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
-	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -65,6 +68,12 @@ func (s *service) DeleteRange(ctx context.Context, r *pb.DeleteRangeRequest) (*p
 	rest, err := d.step(ctx, []keys.Span{span})
 	if err != nil {
 		return nil, err
+	}
+	if _, set := ctx.Deadline(); r.PrevKv && !set {
+		// Only this call has the values that it deletes, so it goes on for as long as a step can safely be retried.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, batch.IDLifetime)
+		defer cancel()
 	}
 	if err := d.finish(ctx, rest); err != nil {
 		// Whatever the last step's code says, the call as a whole may have had an effect.
@@ -142,6 +151,9 @@ func (d *deletion) atOnce(pieces []keys.Span) int {
 // finish goes on from where the first step stopped.
 func (d *deletion) finish(ctx context.Context, rest []keys.Span) error {
 	pieces, err := d.cut(ctx, rest)
+	if err != nil {
+		pieces, err = rest, nil // Without the directory it goes one range at a time.
+	}
 	for err == nil && len(pieces) > 0 {
 		n := d.atOnce(pieces)
 		if n == 0 {
@@ -175,20 +187,39 @@ func (d *deletion) finishSeen(ctx context.Context, pieces []keys.Span) error {
 
 // step deletes from each piece at once, and returns what is left of them.
 func (d *deletion) step(ctx context.Context, pieces []keys.Span) (rest []keys.Span, err error) {
-	steps := make([]answer, len(pieces))
-	var group errgroup.Group
+	steps, errs := make([]answer, len(pieces)), make([]error, len(pieces))
+	var group sync.WaitGroup
 	for i, piece := range pieces {
-		group.Go(func() (err error) {
-			steps[i], err = d.deleteFrom(ctx, piece)
-			return err
-		})
+		group.Go(func() { steps[i], errs[i] = d.deleteFrom(ctx, piece) })
 	}
-	err = group.Wait()
-	for i, step := range steps {
+	group.Wait()
+	for _, step := range steps {
 		d.add(step)
-		rest = append(rest, after(pieces[i], step.GetResume())...)
 	}
-	return rest, err
+	for i, piece := range pieces {
+		for d.mayRepeat(ctx, errs[i]) {
+			steps[i], errs[i] = d.deleteFrom(ctx, piece)
+			d.add(steps[i])
+		}
+		rest = append(rest, after(piece, steps[i].GetResume())...)
+	}
+	return rest, cmp.Or(errs...)
+}
+
+// refusalPause comes before a refused step is sent again.
+const refusalPause = 100 * time.Millisecond
+
+// mayRepeat waits and reports true if a step had no effect, and giving up would lose values that the caller still awaits.
+func (d *deletion) mayRepeat(ctx context.Context, err error) bool {
+	if code := status.Code(err); len(d.done.Kvs) == 0 || code != codes.Unavailable && code != codes.ResourceExhausted {
+		return false
+	}
+	select {
+	case <-time.After(refusalPause):
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // deleteFrom takes one step in piece. A holder keeps each result for a retry, and refuses a write

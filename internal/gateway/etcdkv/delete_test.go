@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
@@ -62,5 +64,24 @@ func TestADrainHasOnlyRewrittenValuesKeptForARetry(t *testing.T) {
 		if kept := c.kept.Load(); kept > 100 {
 			t.Errorf("%s: the steps drew %d bytes from the allowance", name, kept)
 		}
+	}
+}
+
+func TestADrainThatHasBegunOutlastsRefusals(t *testing.T) {
+	for _, code := range []api.Code{api.Code_CODE_UNAVAILABLE, api.Code_CODE_OVERLOADED, api.Code_CODE_DISK_FULL} {
+		synctest.Test(t, func(t *testing.T) {
+			c, s := newFake([]byte("job"), "a", "b", "c")
+			c.edges = []string{"c"}
+			back := time.Now().Add(time.Minute)
+			c.before = func(int) api.Code {
+				if c.records["a"].Exists() || time.Now().After(back) {
+					return 0
+				}
+				return code
+			}
+			if resp, err := s.DeleteRange(t.Context(), &pb.DeleteRangeRequest{Key: first, RangeEnd: noEnd, PrevKv: true}); len(resp.GetPrevKvs()) != 3 {
+				t.Errorf("after a minute of %v, it gave %v and %v", code, resp, err)
+			}
+		})
 	}
 }
