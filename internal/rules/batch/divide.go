@@ -111,6 +111,7 @@ func renumbered(op *api.Op, positions []int) (_ *api.Op, ok bool) {
 // Joined is the outcome of a Divided batch.
 type Joined struct {
 	// Response is as for an ordinary batch. Its revision and range are those of the group that was named first.
+	// Its recovery epoch is the highest of its groups, so that a recovery of any of them shows.
 	*api.Response
 	// Parts has, for each operation that ran, the result of its group's part.
 	Parts []*api.PartResult
@@ -218,6 +219,7 @@ func (d *Divided) attempt(transact Transact, last *share, partOf func(*share) (*
 		joined.failed, joined.Revision = shares[outcome.FailedPart], outcome.Parts[outcome.FailedPart].Revision
 	}
 	for i, part := range outcome.Parts {
+		joined.RecoveryEpoch = max(joined.RecoveryEpoch, part.RecoveryEpoch)
 		if part.Result != nil && !part.Result.Succeeded {
 			whole.Succeeded, whole.FailedCondition = false, uint32(shares[i].conditions.positions[part.Result.FailedCondition])
 		}

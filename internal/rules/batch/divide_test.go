@@ -99,3 +99,18 @@ func TestABatchWhoseOnlyKeysCannotBeReachedIsNoTransaction(t *testing.T) {
 		t.Error("an operation with no key was given to some group")
 	}
 }
+
+func TestADividedBatchShowsARecoveryOfAnyOfItsGroups(t *testing.T) {
+	divided, err := Divide(&api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Get{Get: &api.Get{Key: []byte("a")}}}, {Op: &api.Op_Get{Get: &api.Get{Key: []byte("b")}}}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	joined := divided.Run(func(t *api.Transaction) *api.Response {
+		resp := unsplit{}.transact(t)
+		resp.Result.Results[0].Transaction.Parts[1].RecoveryEpoch = 7
+		return resp
+	})
+	if joined.RecoveryEpoch != 7 {
+		t.Errorf("the second group is in epoch 7, and the batch reports %d", joined.RecoveryEpoch)
+	}
+}
