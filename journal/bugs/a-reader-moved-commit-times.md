@@ -14,4 +14,6 @@ Sealing timestamps would end the lead altogether, but 0.3's clients send theirs 
 
 **Test.** `TestBadFeedsAndTimestampsAreRefused` in `internal/node`.
 
-**Open.** The last 0.5 s is `reader-moves-commit-times`. `TestACallerCannotInventATimestamp` in `internal/base/clock` shows that such a timestamp is admitted.
+**The last 0.5 s, for readers.** A reader reaches a range's log only by a transaction that writes nothing. No feed or backup has such a transaction, and its `CommitTime` is only promised to follow the writes that it saw, which its ranges' own timestamps ensure. So its driver now drops its `after`, which costs nothing. The first plan was to have holders refuse it until their clocks had caught up, which would have delayed honest readers for no gain. A driver of 0.3 still passes it on. `TestOnlyATransactionThatWritesFollowsItsCallersTimestamp` in `internal/gateway/transact` fails without the fix.
+
+**Open.** A caller that may write some key keeps the 0.5 s, as `writer-moves-commit-times`. `TestACallerCannotInventATimestamp` in `internal/base/clock` shows that such a timestamp is admitted.

@@ -19,5 +19,5 @@ func TestACallerCannotInventATimestamp(t *testing.T) {
 	if c.Admits(invented, noon) {
 		bug = errors.New("a timestamp that is 0.5 s ahead of the clock and of every commit is admitted")
 	}
-	known.Failure(t, "reader-moves-commit-times", bug)
+	known.Failure(t, "writer-moves-commit-times", bug)
 }

@@ -108,6 +108,10 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 	groups, _ := batch.Groups(&t) // It has passed the check.
 	r := d.newRun(identity{txn.IDOf(req.Id), xxhash.Sum64(content)}, groups, d.expectedEpochs(groups))
 	r.caller, r.answer = &api.Request{Caller: req.Caller, After: req.After, RecoveryEpoch: req.RecoveryEpoch, ProvedEpoch: req.ProvedEpoch}, done
+	if batch.OnlyReads(&t) {
+		// No feed or backup has it, so it need follow nothing. Its votes would spread a reader's timestamp to others' writes.
+		r.caller.After = 0
+	}
 	r.began, r.lastWaits = now, given.LastPartWaits
 	for i, part := range t.Parts {
 		r.parts[i].prepare = &api.Step{Part: part, Groups: groups, BeganUnixMilli: req.Id.UnixMilli - int64(given.WaitedMillis)}

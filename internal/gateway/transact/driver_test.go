@@ -137,3 +137,17 @@ func TestARangeThatIsDownCostsOneStepAtATimeHoweverManyTransactionsNeedIt(t *tes
 	s.submit()
 	s.expectSent("INQUIRE a INQUIRE b PREPARE a PREPARE b")
 }
+
+func TestOnlyATransactionThatWritesFollowsItsCallersTimestamp(t *testing.T) {
+	s := begin(t, false, 1)
+	s.request.After = 99
+	var passedOn int64
+	s.cfg.Send = func(req *api.Request, _ func(*api.Response)) { passedOn = max(passedOn, req.After) }
+	for i, want := range []int64{s.request.After, 0} {
+		op := batch.TransactionOf(s.request.Batch).Parts[i].Batch.ThenOps[0]
+		op.Op, passedOn = &api.Op_Get{Get: &api.Get{Key: op.GetPut().Key}}, 0
+		if s.submit(); passedOn != want || s.outcome != nil {
+			t.Errorf("with %d of 2 parts that only read, the holders were given the timestamp %d, and the outcome is %v", i+1, passedOn, s.outcome)
+		}
+	}
+}

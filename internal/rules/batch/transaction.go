@@ -33,6 +33,14 @@ func Branches(p *api.Part) (committing, failing []*api.Op) {
 	return p.Batch.ThenOps, p.Batch.ElseOps
 }
 
+// OnlyReads reports whether t, which must be valid, writes no key whatever its outcome.
+func OnlyReads(t *api.Transaction) bool {
+	return !slices.ContainsFunc(t.Parts, func(p *api.Part) bool {
+		committing, _ := Branches(p)
+		return slices.ContainsFunc(committing, writes)
+	})
+}
+
 // Groups returns the key group of each part of t, or why t is invalid. They share t's memory.
 func Groups(t *api.Transaction) ([][]byte, error) {
 	if n := len(t.Parts); n == 0 || n > MaxParts {
