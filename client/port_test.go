@@ -8,6 +8,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/gateway/kvframes"
+	"tallybrook.example/leasekeeper/internal/gateway/quota"
 	"tallybrook.example/leasekeeper/internal/net/framed"
 )
 
@@ -44,7 +45,7 @@ func (p *sharedPort) sort(conn net.Conn, kv api.KVServer) {
 		return
 	}
 	if first[0] == framed.ClientGreeting {
-		kvframes.Serve(p.ctx, must(framed.Server(p.ctx, conn, nil)), kv, nil)
+		kvframes.Serve(p.ctx, must(framed.Server(p.ctx, conn, nil)), kv, quota.NewInbox(), nil)
 		conn.Close()
 		return
 	}

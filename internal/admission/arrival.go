@@ -5,6 +5,8 @@ import "sync"
 // CallOverhead is the memory of a unary call beyond its request, most of it a goroutine's stack.
 const CallOverhead = 8 << 10
 
+const largeCall = CallOverhead + largeRequest
+
 // arrivals is what Arrivals hold. Large calls cannot take the room of small ones.
 type arrivals struct {
 	mu           sync.Mutex
@@ -27,7 +29,7 @@ func (c *Controller) Arrive(caller CallerID) Arrival {
 
 // pool returns where a call of the given size counts, with the limit there and the spare room beyond it.
 func (m *memory) pool(bytes int64) (pool *shares, limit, spare int64) {
-	if bytes >= CallOverhead+largeRequest {
+	if bytes >= largeCall {
 		return &m.arrivals.large, m.half / 2, m.half / 4
 	}
 	return &m.arrivals.small, m.half, m.half / 8
@@ -52,6 +54,9 @@ func (a *Arrival) Claim(bytes int) bool {
 	return true
 }
 
+// Large reports whether the call takes the room of large ones.
+func (a *Arrival) Large() bool { return a.bytes >= largeCall }
+
 // End gives the call's memory back.
 func (a *Arrival) End() {
 	a.memory.arrivals.mu.Lock()
@@ -65,4 +70,12 @@ func (a *Arrival) release() {
 		pool.add(a.caller, -a.bytes)
 		a.bytes = 0
 	}
+}
+
+// ShortOfRoomToArrive reports whether large calls are being kept out by those that are in flight.
+func (c *Controller) ShortOfRoomToArrive() bool {
+	c.memory.arrivals.mu.Lock()
+	defer c.memory.arrivals.mu.Unlock()
+	pool, limit, _ := c.memory.pool(largeCall)
+	return pool.total >= limit
 }

@@ -78,6 +78,9 @@ func (m *memory) runsLong() bool { return m.unread.Load()-m.gathered.Load() < m.
 // Crowded reports whether all the memory for responses is in use.
 func (c *Controller) Crowded() bool { return c.memory.crowded() }
 
+// ShortOfRoomToRespond reports whether long requests are being kept waiting by responses that have not been read.
+func (c *Controller) ShortOfRoomToRespond() bool { return !c.memory.runsLong() }
+
 // reading reports whether the client has read enough of its responses to be given more.
 func (cl *Client) reading() bool {
 	unread := cl.unread.Load()

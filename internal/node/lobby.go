@@ -51,7 +51,7 @@ func (p *process) openLobby() *lobby {
 	})...)
 	probe := health.NewServer()
 	probe.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
-	registerPublic(l.servers.Clients, datadir.Identity{}, api.UnimplementedKVServer{}, nil, new(etcdkv.Interrupter), l, probe)
+	p.registerPublic(l.servers.Clients, datadir.Identity{}, api.UnimplementedKVServer{}, nil, new(etcdkv.Interrupter), l, probe)
 	api.RegisterFeedServer(l.servers.Clients, api.UnimplementedFeedServer{})
 	api.RegisterFeedServer(l.servers.Nodes, api.UnimplementedFeedServer{})
 	api.RegisterBackupServer(l.servers.Clients, api.UnimplementedBackupServer{})

@@ -16,6 +16,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/gateway/quota"
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/net/transport"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
@@ -43,6 +44,7 @@ type process struct {
 	limits    limits
 	advertise string
 	endpoint  *transport.Endpoint
+	inbox     *quota.Inbox
 	web       *web.Server
 	// keyring is nil without certificates.
 	keyring *certs.Keyring
@@ -84,7 +86,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	out := newLogWriter(cfg.Log)
 	defer out.close()
-	p := &process{cfg: cfg, log: slog.New(slog.NewTextHandler(out, &slog.HandlerOptions{Level: cfg.LogLevel})), aborted: make(chan error, 1)}
+	p := &process{cfg: cfg, log: slog.New(slog.NewTextHandler(out, &slog.HandlerOptions{Level: cfg.LogLevel})), aborted: make(chan error, 1), inbox: quota.NewInbox()}
 	p.version = version.NewGate(version.Oldest)
 	p.web = web.New(p.log)
 	defer p.web.Close()

@@ -43,13 +43,13 @@ import (
 const healthEvery = 500 * time.Millisecond
 
 // registerPublic adds all that clients and operators may call. It returns the ledger's service, which the HTTP port serves too.
-func registerPublic(
+func (p *process) registerPublic(
 	s *grpc.Server, id datadir.Identity, kv api.KVServer, follow client.FollowFunc,
 	etcdWrites *etcdkv.Interrupter, admin api.AdminServer, probe *health.Server,
 ) *ledgerapi.Service {
 	books := registerKV(s, id, kv, follow, etcdWrites)
 	api.RegisterAdminServer(s, admin)
-	grpc_health_v1.RegisterHealthServer(s, namedProbe{probe, id.Cluster})
+	grpc_health_v1.RegisterHealthServer(p.inbox.Unary(s), namedProbe{probe, id.Cluster})
 	described := reflection.ServerOptions{Services: s, DescriptorResolver: etcdkv.Descriptors{Files: protoregistry.GlobalFiles}}
 	grpc_reflection_v1.RegisterServerReflectionServer(s, reflection.NewServerV1(described))
 	grpc_reflection_v1alpha.RegisterServerReflectionServer(s, reflection.NewServer(described))
@@ -86,11 +86,11 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.Conn, NextRangeID: m.rangeIDs.Next,
 	})
 	feeds := m.serveFeeds(s)
-	books := registerPublic(s.Clients, m.id, forUsers, feeds.Run, &m.etcdWrites, operators, m.probe)
+	books := m.registerPublic(s.Clients, m.id, forUsers, feeds.Run, &m.etcdWrites, operators, m.probe)
 	books.Version = m.version
 	m.web.ServeLedger(ledgerapi.JSON(books, forUsers.Arrive, m.guard.Intercept))
 	s.Sessions = func(ctx context.Context, conn *framed.Conn) {
-		kvframes.Serve(m.withCaller(ctx, conn), conn, forUsers, &m.driver)
+		kvframes.Serve(m.withCaller(ctx, conn), conn, forUsers, m.inbox, &m.driver)
 	}
 	api.RegisterBackupServer(s.Clients, backup.NewService(backup.Node{
 		Cluster: m.id.Cluster, Members: m.tracker, Store: m.store, Do: m.router.Do, Version: m.version, FS: m.cfg.FS, Dir: m.cfg.Dir, Logger: m.log,

@@ -43,6 +43,7 @@ func (s *serverStream) Drive(ends session.Ends) error {
 
 // takeOne waits for a frame, and then for the session to have room for it.
 func (s *serverStream) takeOne() error {
+	defer s.in.done()
 	body, err := s.awaitMessage()
 	if err == nil {
 		err = s.decode(body)

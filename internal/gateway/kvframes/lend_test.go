@@ -10,6 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/driver/drivertest"
+	"tallybrook.example/leasekeeper/internal/gateway/quota"
 	"tallybrook.example/leasekeeper/internal/gateway/session"
 	"tallybrook.example/leasekeeper/internal/net/framed"
 )
@@ -51,7 +52,7 @@ func TestALoanThatEndsWithinAFrameTakesEachRequestOnce(t *testing.T) {
 	}
 	run := session.New(t.Context(), session.Config{Store: store, Forbid: forbid})
 	near, far := connected(t)
-	stream := &serverStream{in: receiver{conn: far}, driver: drivertest.Start(t, store.controller)}
+	stream := &serverStream{ctx: t.Context(), in: admitter{receiver: receiver{conn: far}, inbox: quota.NewInbox()}, driver: drivertest.Start(t, store.controller)}
 	go stream.Drive(session.Ends{Session: run, Name: func(*api.Requests) {}, Send: func(*api.Responses) error { return nil }}) //nolint:errcheck // It ends with the connection.
 
 	// Nobody takes the refusals yet, so the session fills up within the second frame. The last

@@ -14,6 +14,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/driver"
+	"tallybrook.example/leasekeeper/internal/gateway/quota"
 	"tallybrook.example/leasekeeper/internal/gateway/session"
 	"tallybrook.example/leasekeeper/internal/net/framed"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
@@ -33,17 +34,19 @@ var errGone = errors.New("the client has gone, or has sent a malformed frame")
 // Serve answers one client's connection from kv, until it fails or ctx ends. The caller has
 // checked the client's certificate, and closes the connection afterwards. A stream is lent to d,
 // unless that is nil.
-func Serve(ctx context.Context, conn *framed.Conn, kv api.KVServer, d *driver.Driver) {
-	ctx = peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr()})
-	in := receiver{conn: conn, keep: keptBuffer}
+func Serve(ctx context.Context, conn *framed.Conn, kv api.KVServer, inbox *quota.Inbox, d *driver.Driver) {
+	ctx = quota.WithFrames(peer.NewContext(ctx, &peer.Peer{Addr: conn.RemoteAddr()}), conn)
+	in := admitter{receiver: receiver{conn: conn, keep: keptBuffer}, inbox: inbox}
+	defer in.done()
 	for {
-		k, cluster, body, err := nextCall(&in)
+		k, cluster, body, err := nextCall(ctx, &in)
 		if err != nil {
 			return
 		}
 		named, _ := metadata.FromOutgoingContext(rpc.ForCluster(context.Background(), cluster))
 		call := metadata.NewIncomingContext(ctx, named)
 		if k == kindStream {
+			in.done()
 			serveStream(call, in, kv, d)
 			return
 		}
@@ -53,8 +56,8 @@ func Serve(ctx context.Context, conn *framed.Conn, kv api.KVServer, d *driver.Dr
 	}
 }
 
-func nextCall(in *receiver) (k kind, cluster string, body []byte, err error) {
-	if k, body, err = in.nextWithin(callWait); err != nil {
+func nextCall(ctx context.Context, in *admitter) (k kind, cluster string, body []byte, err error) {
+	if k, body, err = in.nextWithin(ctx, callWait); err != nil {
 		return 0, "", nil, err
 	}
 	length, n := binary.Uvarint(body)
@@ -64,11 +67,40 @@ func nextCall(in *receiver) (k kind, cluster string, body []byte, err error) {
 	return k, string(body[n:][:length]), body[n:][length:], nil
 }
 
-func (r *receiver) nextWithin(wait time.Duration) (kind, []byte, error) {
-	if err := r.conn.SetReadDeadline(time.Now().Add(wait)); err != nil {
+// admitter is a node's receiver. It counts each frame that is too long for the driver.
+type admitter struct {
+	receiver
+	inbox *quota.Inbox
+	// release is nil unless the last frame still counts.
+	release func()
+}
+
+// nextWithin returns a status if the node has no room for the frame.
+func (a *admitter) nextWithin(ctx context.Context, wait time.Duration) (kind, []byte, error) {
+	a.done()
+	if err := a.conn.SetReadDeadline(time.Now().Add(wait)); err != nil {
 		return 0, nil, err
 	}
-	return r.next()
+	k, body, err := a.nextUpTo(longestLentFrame)
+	if !errors.Is(err, framed.ErrTooLong) {
+		return k, body, err
+	}
+	size, _ := a.conn.NextLength() // It has arrived.
+	if size <= rpc.MaxMessage {
+		a.release, err = a.inbox.Admit(ctx, int(size))
+	}
+	if err != nil {
+		return 0, nil, err
+	}
+	return a.next()
+}
+
+// done says that the last frame is no longer needed.
+func (a *admitter) done() {
+	if a.release != nil {
+		a.release()
+		a.release = nil
+	}
 }
 
 // serveLocate returns an error only if the connection has failed.
@@ -86,7 +118,7 @@ func serveLocate(ctx context.Context, conn *framed.Conn, body []byte, kv api.KVS
 	return send(conn, messageHead, page)
 }
 
-func serveStream(ctx context.Context, in receiver, kv api.KVServer, d *driver.Driver) {
+func serveStream(ctx context.Context, in admitter, kv api.KVServer, d *driver.Driver) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if err := kv.Stream(&serverStream{ctx: ctx, in: in, driver: d}); err != nil {
@@ -98,7 +130,7 @@ func serveStream(ctx context.Context, in receiver, kv api.KVServer, d *driver.Dr
 type serverStream struct {
 	grpc.ServerStream
 	ctx context.Context
-	in  receiver
+	in  admitter
 
 	driver *driver.Driver
 	// ends and frame are for Drive. frame is empty between two frames.
@@ -119,6 +151,7 @@ func (s *serverStream) Send(frame *api.Responses) error {
 
 // Recv is for a server that does not call Drive.
 func (s *serverStream) Recv() (*api.Requests, error) {
+	defer s.in.done()
 	body, err := s.awaitMessage()
 	if err != nil {
 		return nil, err
@@ -129,7 +162,10 @@ func (s *serverStream) Recv() (*api.Requests, error) {
 
 // awaitMessage never returns io.EOF. That would say that the client still awaits its responses, and it has gone.
 func (s *serverStream) awaitMessage() ([]byte, error) {
-	k, body, err := s.in.nextWithin(streamWait)
+	k, body, err := s.in.nextWithin(s.ctx, streamWait)
+	if status.Code(err) == codes.ResourceExhausted {
+		return nil, err
+	}
 	if err != nil || k != kindMessage {
 		return nil, s.hangUp()
 	}

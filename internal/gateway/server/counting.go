@@ -11,6 +11,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/gateway/quota"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
 
@@ -60,7 +61,7 @@ func (r countingRegistrar) unary(handler grpc.MethodHandler) grpc.MethodHandler 
 		if !memory.Claim(0) {
 			return r.refuse(ctx)
 		}
-		resp, err := handler(srv, ctx, func(req any) error { return rpc.Receive(ctx, req, memory.Claim) }, intercept)
+		resp, err := handler(srv, ctx, func(req any) error { return r.server.receive(ctx, req, &memory) }, intercept)
 		switch {
 		case errors.Is(err, rpc.ErrNoRoom):
 			return r.refuse(ctx)
@@ -69,6 +70,23 @@ func (r countingRegistrar) unary(handler grpc.MethodHandler) grpc.MethodHandler 
 		}
 		return &rpc.Tracked{Message: resp, Call: ctx, Tracker: &r.server.unsent}, nil
 	}
+}
+
+// receive reads the request of a unary call, whose caller must not stall in a large one.
+func (s *Server) receive(ctx context.Context, req any, memory *admission.Arrival) error {
+	var arrived func()
+	err := rpc.Receive(ctx, req, func(bytes int) bool {
+		room := memory.Claim(bytes)
+		if arrived == nil && memory.Large() {
+			in, _ := quota.LinksOf(ctx)
+			arrived = s.arriving.Await(in)
+		}
+		return room
+	})
+	if arrived != nil {
+		arrived()
+	}
+	return err
 }
 
 func (r countingRegistrar) refuse(ctx context.Context) (any, error) {

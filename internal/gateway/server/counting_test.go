@@ -2,7 +2,6 @@ package server_test
 
 import (
 	"context"
-	"errors"
 	"net"
 	"slices"
 	"testing"
@@ -12,7 +11,6 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/gateway/server"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // holding keeps each request that has a tag until its caller leaves.
@@ -74,38 +72,4 @@ func TestALargeInvalidRequestIsNotQueued(t *testing.T) {
 	if got := collect(stream, 1); got[api.Code_CODE_INVALID] != 1 {
 		t.Errorf("got %v", got)
 	}
-}
-
-// Stream takes one message, and keeps it until its caller leaves.
-func (h holding) Stream(stream api.KV_StreamServer) error {
-	if _, err := stream.Recv(); err != nil {
-		return err
-	}
-	if err := stream.Send(&api.Responses{}); err != nil {
-		return err
-	}
-	<-stream.Context().Done()
-	return nil
-}
-
-func TestStreamedRequestsAreChargedToo(t *testing.T) {
-	const forLargeCalls = 8 << 20
-	listener, s, h := must(net.Listen("tcp", "127.0.0.1:0")), rpc.NewServer(nil, grpc.WaitForHandlers(true)), holding{held: make(chan struct{}, 1)}
-	api.RegisterKVServer(server.New(server.Config{Store: &store{memory: 4 * forLargeCalls}}).Counting(s, server.KVOverloaded), h)
-	go func() { _ = s.Serve(listener) }()
-	defer s.Stop()
-	conn := must(rpc.Dial(listener.Addr().String(), nil))
-	defer conn.Close()
-	kv := api.NewKVClient(conn)
-	large := &api.Request{Tag: 1, Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Put{Put: &api.Put{Value: make([]byte, 2*forLargeCalls)}}}}}}
-	go func() { _, _ = kv.Do(t.Context(), large) }()
-	<-h.held
-
-	stream := must(kv.Stream(t.Context()))
-	_ = stream.Send(&api.Requests{Requests: []*api.Request{large}}) // A refusal comes from Recv.
-	var bug error
-	if _, err := stream.Recv(); err == nil {
-		bug = errors.New("a stream's request of 16 MiB was read while the budget was spent")
-	}
-	known.Failure(t, "streams-have-no-budget", bug)
 }

@@ -12,6 +12,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/driver/drivertest"
 	"tallybrook.example/leasekeeper/internal/gateway/kvframes"
+	"tallybrook.example/leasekeeper/internal/gateway/quota"
 	"tallybrook.example/leasekeeper/internal/gateway/server"
 	"tallybrook.example/leasekeeper/internal/net/framed"
 )
@@ -30,7 +31,7 @@ func openFramed(t *testing.T, to *store) framedClient {
 	var serving sync.WaitGroup
 	serving.Go(func() {
 		defer far.Close()
-		kvframes.Serve(t.Context(), far, server.New(server.Config{Store: to}), d)
+		kvframes.Serve(t.Context(), far, server.New(server.Config{Store: to}), quota.NewInbox(), d)
 	})
 	t.Cleanup(func() {
 		near.Close()

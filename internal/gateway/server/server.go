@@ -19,6 +19,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/gateway/quota"
 	"tallybrook.example/leasekeeper/internal/gateway/router"
 	"tallybrook.example/leasekeeper/internal/gateway/session"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
@@ -77,6 +78,7 @@ type Server struct {
 	controller *admission.Controller
 	// locating is the client as which all calls to Locate wait for their turn.
 	locating *admission.Client
+	arriving quota.Laggards
 	unsent   unsent
 	seals    seals
 	streams  atomic.Int64
@@ -86,8 +88,10 @@ type Server struct {
 func New(cfg Config) *Server {
 	controller := cfg.Store.Admission()
 	return &Server{
-		cfg: cfg, controller: controller, locating: controller.NewClient(nil), unsent: unsent{controller: controller},
-		seals: seals{cluster: cfg.Cluster, signer: cmp.Or[Signer](cfg.Signer, checksum{})},
+		cfg: cfg, controller: controller, locating: controller.NewClient(nil),
+		arriving: quota.Laggards{Short: controller.ShortOfRoomToArrive},
+		unsent:   unsent{controller: controller, readers: quota.Laggards{Short: controller.ShortOfRoomToRespond}},
+		seals:    seals{cluster: cfg.Cluster, signer: cmp.Or[Signer](cfg.Signer, checksum{})},
 	}
 }
 
@@ -263,9 +267,14 @@ func (s *Server) Stream(stream api.KV_StreamServer) error {
 		}
 		return stream.Send(frame)
 	}
+	_, out := quota.LinksOf(ctx)
+	sendWaiting := func(frame *api.Responses) error {
+		defer s.unsent.readers.Await(out)()
+		return send(frame)
+	}
 	if drivable, ok := stream.(session.Drivable); ok {
 		go func() { stop(drivable.Drive(session.Ends{Session: run, Name: name, Send: send})) }()
-		return pump(run.Recv, send)
+		return pump(run.Recv, sendWaiting)
 	}
 	sifted := &rpc.Sifted{Sift: run.Shed}
 	receive := func() (*api.Requests, error) {
@@ -280,7 +289,7 @@ func (s *Server) Stream(stream api.KV_StreamServer) error {
 		}
 		run.CloseSend()
 	}()
-	return pump(run.Recv, send)
+	return pump(run.Recv, sendWaiting)
 }
 
 // pump moves frames until there are no more.

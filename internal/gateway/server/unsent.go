@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/gateway/quota"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
 
@@ -23,6 +24,7 @@ const (
 // unsent charges each connection for the responses that gRPC has yet to write to it.
 type unsent struct {
 	controller *admission.Controller
+	readers    quota.Laggards
 
 	mu sync.Mutex
 	// connections has those with something unsent, by the peer's address.
@@ -35,6 +37,8 @@ type unsent struct {
 type connection struct {
 	*admission.Client
 	bytes int
+	// sent says that bytes has come back to zero.
+	sent func()
 }
 
 func addressOf(ctx context.Context) string {
@@ -68,7 +72,8 @@ func (u *unsent) Track(ctx context.Context, size int) (freed func()) {
 		if u.connections == nil {
 			u.connections = make(map[string]*connection)
 		}
-		conn = &connection{Client: u.controller.NewClient(nil)}
+		_, out := quota.LinksOf(ctx)
+		conn = &connection{Client: u.controller.NewClient(nil), sent: u.readers.Await(out)}
 		u.connections[addr] = conn
 	}
 	conn.Hold(size)
@@ -83,6 +88,7 @@ func (u *unsent) Track(ctx context.Context, size int) (freed func()) {
 		defer u.mu.Unlock()
 		u.bytes, u.freed = u.bytes-size, u.freed || size > collectAbove/16
 		if conn.bytes -= size; conn.bytes == 0 {
+			conn.sent()
 			delete(u.connections, addr)
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
@@ -50,6 +51,7 @@ type Conn struct {
 	// partial is the start of a frame of partialSize bytes, if Receive has run dry in the middle of one.
 	partial     []byte
 	partialSize int
+	received    atomic.Int64
 	// lendAt is the earliest that the connection is lent to a driver again, which is absence after its last loan.
 	lendAt  clock.Mono
 	absence time.Duration
@@ -127,11 +129,10 @@ func (c *Conn) SendInPlace(buf []byte) error {
 func (c *Conn) Receive(buf []byte, limit int) ([]byte, error) {
 	frame, size := c.partial, c.partialSize
 	if c.partial, c.partialSize = nil, 0; size == 0 {
-		prefix, err := c.in.Peek(prefixBytes)
+		announced, err := c.NextLength()
 		if err != nil {
 			return nil, err
 		}
-		announced := binary.LittleEndian.Uint32(prefix)
 		if int64(announced) > int64(limit) {
 			return nil, fmt.Errorf("%w: it has %d bytes, and the limit is %d", ErrTooLong, announced, limit)
 		}
@@ -144,6 +145,7 @@ func (c *Conn) Receive(buf []byte, limit int) ([]byte, error) {
 			frame = slices.Grow(frame, min(size-have, max(3*have, trustedBytes)))
 		}
 		n, err := c.in.Read(frame[have:min(size, cap(frame))])
+		c.received.Add(int64(n))
 		switch frame = frame[:have+n]; {
 		case err == nil || len(frame) == size:
 		case errors.Is(err, io.EOF):
@@ -155,6 +157,21 @@ func (c *Conn) Receive(buf []byte, limit int) ([]byte, error) {
 	}
 	return frame, nil
 }
+
+// NextLength waits for the length of the next frame, and leaves that to be received. The last must be whole.
+func (c *Conn) NextLength() (uint32, error) {
+	prefix, err := c.in.Peek(prefixBytes)
+	if err != nil {
+		return 0, err
+	}
+	return binary.LittleEndian.Uint32(prefix), nil
+}
+
+// Received counts the bytes of frames that have arrived, whole or not.
+func (c *Conn) Received() int64 { return c.received.Load() }
+
+// Drained counts the bytes that have left the backlog.
+func (c *Conn) Drained() int64 { return c.spool.drained.Load() }
 
 // Backlog returns how many bytes have been sent that the socket has yet to take.
 func (c *Conn) Backlog() int { return int(c.spool.backlog.Load()) }

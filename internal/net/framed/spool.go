@@ -2,6 +2,7 @@ package framed
 
 import (
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -21,6 +22,8 @@ type spool struct {
 	// backlog counts waiting, and what drain is writing. It changes under mu. While it is above
 	// zero drain is running, and a Write must queue to stay in order.
 	backlog atomic.Int64
+	// drained counts what drain has written.
+	drained atomic.Int64
 
 	mu      sync.Mutex
 	shrunk  sync.Cond
@@ -67,7 +70,7 @@ func (s *spool) drain() {
 		due := s.waiting
 		s.waiting = nil
 		s.mu.Unlock()
-		_, err := s.Conn.Write(due)
+		err := s.writeInPieces(due)
 		s.mu.Lock()
 		s.backlog.Add(-int64(len(due)))
 		s.shrunk.Broadcast()
@@ -75,6 +78,18 @@ func (s *spool) drain() {
 			s.failLocked(err)
 		}
 	}
+}
+
+// writeInPieces lets drained tell a slow reader from one that has stopped.
+func (s *spool) writeInPieces(data []byte) error {
+	const pieceBytes = 64 << 10
+	for piece := range slices.Chunk(data, pieceBytes) {
+		if _, err := s.Conn.Write(piece); err != nil {
+			return err
+		}
+		s.drained.Add(int64(len(piece)))
+	}
+	return nil
 }
 
 func (s *spool) await(limit int) error {

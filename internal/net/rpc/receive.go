@@ -49,6 +49,70 @@ func (noGzip) Do(io.Reader) ([]byte, error) { return nil, errCompressed }
 type callStream interface {
 	ReadMessageHeader(header []byte) error
 	Read(n int) (mem.BufferSlice, error)
+	WriteStatus(*status.Status) error
+}
+
+var errNoLengths = status.Error(codes.Internal, "this version of gRPC cannot be asked for a request's length")
+
+// readLength returns the length of a call's next message, or io.EOF if it has no more.
+func readLength(stream callStream) (int, error) {
+	var header [5]byte // a flag for compression, and the length
+	if err := stream.ReadMessageHeader(header[:]); err != nil {
+		return 0, err
+	}
+	size := int(binary.BigEndian.Uint32(header[1:]))
+	switch {
+	case header[0] != 0:
+		return 0, errCompressed
+	case size > MaxMessage:
+		return 0, badRequest(codes.ResourceExhausted, "received message larger than max (%d vs. %d)", size, MaxMessage)
+	}
+	return size, nil
+}
+
+// readEnd follows the request of a call that may have only one.
+func readEnd(stream callStream) error {
+	if _, err := readLength(stream); err == nil {
+		return badRequest(codes.Internal, "the call has more than one request")
+	} else if !errors.Is(err, io.EOF) {
+		return unreadable(err)
+	}
+	return nil
+}
+
+// ReceiveNext is a server's RecvMsg, but lets admit delay or refuse each message before it is read.
+// single means that the call has one request. As with RecvMsg, any error but io.EOF ends the call.
+func ReceiveNext(ctx context.Context, into any, single bool, admit func(bytes int) error) error {
+	stream, ok := grpc.ServerTransportStreamFromContext(ctx).(callStream)
+	if !ok {
+		return errNoLengths
+	}
+	size, err := readLength(stream)
+	if errors.Is(err, io.EOF) && !single {
+		return io.EOF
+	}
+	if err == nil {
+		err = admit(size)
+	}
+	if err == nil {
+		err = readMessage(stream, size, into)
+	}
+	if err == nil && single {
+		err = readEnd(stream)
+	}
+	if err = unreadable(err); err != nil {
+		_ = stream.WriteStatus(status.Convert(err)) // It fails only if the call has ended already.
+	}
+	return err
+}
+
+func readMessage(stream callStream, size int, into any) error {
+	data, err := stream.Read(size)
+	if err != nil {
+		return err
+	}
+	defer data.Free()
+	return codec{serving: true}.Unmarshal(data, into)
 }
 
 // Receive reads and decodes the request of a unary call, in place of gRPC. It asks claim for
@@ -56,18 +120,11 @@ type callStream interface {
 func Receive(ctx context.Context, into any, claim func(bytes int) bool) error {
 	stream, ok := grpc.ServerTransportStreamFromContext(ctx).(callStream)
 	if !ok {
-		return status.Error(codes.Internal, "this version of gRPC cannot be asked for a request's length")
+		return errNoLengths
 	}
-	var header [5]byte // a flag for compression, and the length
-	if err := stream.ReadMessageHeader(header[:]); err != nil {
+	size, err := readLength(stream)
+	if err != nil {
 		return unreadable(err)
-	}
-	size := int(binary.BigEndian.Uint32(header[1:]))
-	switch {
-	case header[0] != 0:
-		return errCompressed
-	case size > MaxMessage:
-		return badRequest(codes.ResourceExhausted, "received message larger than max (%d vs. %d)", size, MaxMessage)
 	}
 	data, err := readClaiming(stream, size, claim)
 	if err != nil {
@@ -76,10 +133,8 @@ func Receive(ctx context.Context, into any, claim func(bytes int) bool) error {
 	buf := data.MaterializeToBuffer(buffers)
 	data.Free()
 	defer buf.Free()
-	if err := stream.ReadMessageHeader(header[:]); err == nil {
-		return badRequest(codes.Internal, "the call has more than one request")
-	} else if !errors.Is(err, io.EOF) {
-		return unreadable(err)
+	if err := readEnd(stream); err != nil {
+		return err
 	}
 	m, err := methodsOf(into)
 	if err != nil {

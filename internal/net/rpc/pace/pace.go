@@ -60,7 +60,7 @@ func (p pacing) Clone() credentials.TransportCredentials {
 // ServerHandshake paces reads below TLS and writes above it, so that neither pauses
 // after each record.
 func (p pacing) ServerHandshake(conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	load := &load{reading: newRest(), writing: newRest()}
+	load := &load{conn: Conn{socket: conn}, reading: newRest(), writing: newRest()}
 	secured, info, err := p.TransportCredentials.ServerHandshake(&reader{Conn: conn, load: load})
 	if err != nil {
 		return nil, nil, err
@@ -76,7 +76,28 @@ type load struct {
 	unsent           atomic.Int64
 	busy             atomic.Bool
 	reading, writing *rest
+	conn             Conn
 }
+
+// Conn is a connection as its calls see it.
+type Conn struct {
+	// Received and Written count its bytes.
+	Received, Written atomic.Int64
+	socket            net.Conn
+}
+
+// ConnOf returns the connection of an incoming call, or nil if its server lacks Options.
+func ConnOf(ctx context.Context) *Conn {
+	if p, ok := peer.FromContext(ctx); ok {
+		if local, paced := p.LocalAddr.(addr); paced {
+			return &local.load.conn
+		}
+	}
+	return nil
+}
+
+// Close never waits, and may be repeated.
+func (c *Conn) Close() { _ = c.socket.Close() } // It fails only if it is repeated.
 
 // noteWrite follows a write of n bytes, which may be of more than replies.
 func (l *load) noteWrite(n int) {
@@ -170,6 +191,7 @@ func (r *reader) Read(p []byte) (int, error) {
 		r.load.reading.take(r.due-time.Since(epoch), &r.load.calls)
 	}
 	n, err := r.Conn.Read(p)
+	r.load.conn.Received.Add(int64(n))
 	r.note(time.Since(epoch), n == len(p))
 	return n, err
 }
@@ -195,6 +217,7 @@ func (w writer) LocalAddr() net.Addr { return addr{w.Conn.LocalAddr(), w.load} }
 // Write pauses after it has written, so gRPC gathers the next replies meanwhile.
 func (w writer) Write(p []byte) (int, error) {
 	n, err := w.Conn.Write(p)
+	w.load.conn.Written.Add(int64(n))
 	w.load.noteWrite(n)
 	if n < writeBuffer && w.load.busy.Load() {
 		w.load.writing.take(round, &w.load.calls)
