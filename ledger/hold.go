@@ -20,7 +20,7 @@ const (
 var (
 	// ErrNoHold means that the account has had no hold with the ID so far. That is not final.
 	ErrNoHold = errors.New("no hold has this ID")
-	// ErrHoldEnded means that the hold has already been captured, been voided or expired. That is final.
+	// ErrHoldEnded means that the hold was declined, or has already been captured, been voided or expired. That is final.
 	ErrHoldEnded = errors.New("the hold has ended")
 )
 
@@ -100,7 +100,7 @@ func (l *Ledger) repeatHold(ctx context.Context, m Merchant, h Hold, kv *client.
 		return HoldReceipt{}, fmt.Errorf("an earlier hold has another amount: %w", ErrConflict)
 	}
 	switch stored, state, err := l.findHold(ctx, m, h.ID); {
-	case errors.Is(err, ErrNoHold):
+	case errors.Is(err, ErrNoHold), state == holdDeclined:
 		// Release 0.3 brought such records back from the archive.
 		return HoldReceipt{}, m.damaged("a recovery has lost hold %q, but not the record of its ID: place it under a new ID", h.ID)
 	case err != nil:
@@ -113,7 +113,7 @@ func (l *Ledger) repeatHold(ctx context.Context, m Merchant, h Hold, kv *client.
 }
 
 // Capture is Transfer, paid for by one of m's holds. m's leg takes at most the held amount, and the same transaction
-// frees the rest. If the hold has been voided, has expired or has had another capture, it fails with ErrHoldEnded.
+// frees the rest. If the hold was declined, has been voided, has expired or has had another capture, it fails with ErrHoldEnded.
 // That leaves t.ID free, so Transfer can still make the payment, as it must if a recovery has lost the capture.
 func (l *Ledger) Capture(ctx context.Context, m Merchant, holdID string, t Transfer) ([]Receipt, error) {
 	if err := m.checkID(holdID); err != nil {
@@ -132,7 +132,7 @@ func (l *Ledger) Capture(ctx context.Context, m Merchant, holdID string, t Trans
 }
 
 // Void frees all that one of m's holds has reserved. A repeat changes nothing. If the
-// hold has been captured or has expired, it fails with ErrHoldEnded.
+// hold was declined, has been captured or has expired, it fails with ErrHoldEnded.
 func (l *Ledger) Void(ctx context.Context, m Merchant, holdID string) error {
 	if err := m.checkID(holdID); err != nil {
 		return err

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -96,8 +98,35 @@ func (l *Ledger) findHold(ctx context.Context, m Merchant, id string) (storedHol
 	if err != nil || h.amount > 0 {
 		return h, HoldOpen, err
 	}
-	state, err := l.endOfHold(ctx, m, id)
+	state, err := l.fateOfHold(ctx, m, id)
 	return h, state, err
+}
+
+// fateOfHold is endOfHold, and also knows a hold that was declined. That one will never be open either,
+// so a caller must not be left to wait for it.
+func (l *Ledger) fateOfHold(ctx context.Context, m Merchant, id string) (HoldState, error) {
+	state, noEnd := l.endOfHold(ctx, m, id)
+	if !errors.Is(noEnd, ErrNoHold) {
+		return state, noEnd
+	}
+	// The first answer is a digest of an amount that we do not know. But the hold was placed together with
+	// that answer, if at all, and keeps its key until its end is noted. So the order of these reads matters.
+	in := l.history(m)
+	if _, err := in.recordOfID(ctx, holdAnswerID(id)); errors.Is(err, ErrNotFound) {
+		return "", noEnd
+	} else if err != nil {
+		return "", err
+	}
+	if placed, err := in.read(ctx, client.Get(m.keys().id(openHolds, id))); err != nil || len(placed[0].Kvs) > 0 {
+		return "", cmp.Or(err, noEnd) // It has been placed during the call.
+	}
+	if _, err := l.endOfHold(ctx, m, id); !errors.Is(err, ErrNoHold) {
+		return "", cmp.Or(err, noEnd) // It has also ended during the call.
+	}
+	if err := in.lasts(ctx); err != nil {
+		return "", err
+	}
+	return holdDeclined, nil
 }
 
 // endOfHold returns the state of a hold that has been found not to be open, or ErrNoHold.

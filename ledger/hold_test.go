@@ -54,7 +54,8 @@ func TestNothingSpendsWhatIsHeld(t *testing.T) {
 
 	wantError(t, errorOf(s.ledger(nil).Capture(ctx, buyer, "a", payment("a", 601))), ErrInvalid)
 	wantError(t, errorOf(s.ledger(nil).Capture(ctx, shop, "a", payment("a", 500))), ErrInvalid)
-	wantError(t, errorOf(s.ledger(nil).Capture(ctx, buyer, "b", payment("a", 100))), ErrNoHold)
+	wantError(t, errorOf(s.ledger(nil).Capture(ctx, buyer, "b", payment("a", 100))), ErrHoldEnded)
+	wantError(t, errorOf(s.ledger(nil).Capture(ctx, buyer, "unknown", payment("a", 100))), ErrNoHold)
 	wantError(t, errorOf(s.ledger(nil).Capture(ctx, buyer, "a", payment("u", 100))), ErrConflict)
 	check(t, errorOf(s.ledger(nil).Capture(ctx, buyer, "a", payment("a", 500))))
 	s.wantFunds(100, 0)
@@ -224,5 +225,24 @@ func TestExactlyOneOfCaptureVoidAndExpiryWins(t *testing.T) {
 	}
 	if t.Log(wins); len(wins) != 3 {
 		t.Error("one of them never won")
+	}
+}
+
+func TestAHoldThatIsPlacedDuringItsVoidIsNotTakenForDeclined(t *testing.T) {
+	for nth := 1; nth < 7; nth++ {
+		for _, endsAfter := range []int{0, 1, 2, 99} {
+			s, ctx, requests := newMarket(t), t.Context(), 0
+			err := s.ledger(func(*api.Request) {
+				if requests++; requests == nth {
+					check(t, errorOf(s.ledger(nil).Hold(ctx, buyer, order("a", 1))))
+				}
+				if requests == nth+endsAfter {
+					check(t, s.ledger(nil).Void(ctx, buyer, "a"))
+				}
+			}).Void(ctx, buyer, "a")
+			if err != nil && !errors.Is(err, ErrNoHold) {
+				t.Errorf("with a hold from request %d for %d more, got %v", nth, endsAfter, err)
+			}
+		}
 	}
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -197,5 +198,45 @@ func (w *shaky) wantEachOnce(payments []modelCall, mayBeDamaged bool) {
 				w.t.Fatalf("a second capture, %v, got %s", c, answer)
 			}
 		}
+	}
+}
+
+// The account has money for one hold at a time, and a recovery has lost all six calls.
+func TestHoldsThatDeclineEachOtherAfterARecoveryLeaveNoCaptureUnpaid(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(12) {
+		s, ctx := newMarket(t), t.Context()
+		l := s.ledger(nil)
+		var calls []func() error
+		for _, id := range []string{"a", "b", "voided"} {
+			calls = append(calls, func() error {
+				if _, err := l.Hold(ctx, buyer, order(id, 700)); !errors.Is(err, ErrDeclined) {
+					return err
+				}
+				return nil
+			}, func() error {
+				if id == "voided" {
+					if err := l.Void(ctx, buyer, id); !errors.Is(err, ErrHoldEnded) {
+						return err
+					}
+					return nil
+				}
+				_, err := l.Capture(ctx, buyer, id, payment(id, 100))
+				if errors.Is(err, ErrHoldEnded) {
+					_, err = l.Transfer(ctx, payment(id, 100)) // The manual says so.
+				}
+				return err
+			})
+		}
+		dice := rand.New(rand.NewPCG(seed, 1))
+		for round := range 3 {
+			for _, i := range dice.Perm(len(calls)) {
+				if err := calls[i](); err != nil && (round > 0 || !errors.Is(err, ErrNoHold)) {
+					t.Fatalf("with seed %d, in round %d, call %d got %v", seed, round, i, err)
+				}
+			}
+		}
+		s.wantBalances(800, 140, 60)
+		s.wantFunds(800, 0)
 	}
 }

@@ -110,7 +110,7 @@ func (b modelBooks) payOnce(c modelCall) string {
 		return "no-account"
 	case slices.ContainsFunc(legs, func(a *modelAccount) bool { return a.closed }):
 		return "closed"
-	case c.hold != "" && (legs[0].holds[c.hold] == "" || legs[0].holds[c.hold] == holdDeclined):
+	case c.hold != "" && legs[0].holds[c.hold] == "":
 		return "not-found"
 	case c.hold != "" && legs[0].holds[c.hold] != HoldOpen:
 		return "hold-ended"
@@ -151,9 +151,9 @@ func (a *modelAccount) hold(id string) string {
 
 func (a *modelAccount) void(id string) string {
 	switch a.holds[id] {
-	case "", holdDeclined:
+	case "":
 		return "not-found"
-	case HoldCaptured, HoldExpired:
+	case HoldCaptured, HoldExpired, holdDeclined:
 		return "hold-ended"
 	case HoldOpen:
 		a.end(id, HoldVoided)

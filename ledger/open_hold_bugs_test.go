@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -11,23 +10,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
-
-func TestHoldsThatAreRepeatedAfterARecoveryDoNotDeclineEachOther(t *testing.T) {
-	ctx, l := t.Context(), newMarket(t).ledger(nil)
-	hold := func(id string) error { return errorOf(l.Hold(ctx, buyer, order(id, 800))) }
-	capture := func() error { return errorOf(l.Capture(ctx, buyer, "b", payment("c", 800))) }
-	check(t, errors.Join(hold("a"), l.Void(ctx, buyer, "a"), hold("b"), capture()))
-
-	l = newMarket(t).ledger(nil) // All four calls are lost.
-	check(t, hold("a"))
-	held := hold("b")
-	check(t, l.Void(ctx, buyer, "a"))
-	paid := capture()
-	if !errors.Is(held, ErrDeclined) || !errors.Is(paid, ErrNoHold) {
-		check(t, errors.Join(held, paid))
-	}
-	known.Failure(t, "repeated-holds-decline", paid)
-}
 
 func TestAReadWaitsForNoMoreWritesAfterMoreExpiries(t *testing.T) {
 	writesAfter := func(expiries int) int64 {

@@ -142,7 +142,7 @@ func (s *settlement) decide(ctx context.Context) error {
 		switch held := g.capturing; {
 		case held == nil:
 		case held.amount == 0:
-			state, err := s.l.endOfHold(ctx, g.m, held.id)
+			state, err := s.l.fateOfHold(ctx, g.m, held.id)
 			if err != nil {
 				return err
 			}

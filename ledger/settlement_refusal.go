@@ -21,7 +21,7 @@ type obstacle string
 
 const accountClosed obstacle = "closed"
 
-var obstacles = []obstacle{accountClosed, obstacle(HoldCaptured), obstacle(HoldVoided), obstacle(HoldExpired)}
+var obstacles = []obstacle{accountClosed, obstacle(HoldCaptured), obstacle(HoldVoided), obstacle(HoldExpired), obstacle(holdDeclined)}
 
 // obstacleNoteID names the whole call, since a leg's content covers the transfer's name.
 func (g *leg) obstacleNoteID() string { return fmt.Sprintf("%s!%x", notePrefix, g.content) }

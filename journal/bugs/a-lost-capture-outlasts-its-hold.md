@@ -19,4 +19,4 @@ The shared ID lets only one of the two calls ever apply, and the capture's [reco
 
 `TestRepeatsAfterAnyRecoveryMakeEachPaymentOnce` lets the holds expire in half of its runs, and follows the manual twice. Before refusals were recorded, the second round got `conflict`.
 
-A later independent test, by a model, found that holds which are repeated with their floors can decline each other, so that a capture is not paid. The manual now says to leave floors out. The bug is open as `repeated-holds-decline`, which `TestHoldsThatAreRepeatedAfterARecoveryDoNotDeclineEachOther` shows.
+The same procedure pays the capture of [a hold whose repeat was declined](repeated-holds-decline-each-other.md).
