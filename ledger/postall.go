@@ -45,8 +45,8 @@ type Answer struct {
 // The new entries are in the order of posts, and other callers' may come between them.
 // A decline or a conflict does not stop the posts after it. A new post to a closed account ends the call with ErrClosed.
 //
-// It is not atomic. After an error, any first part of posts may have been posted. The error then
-// matches client.ErrOutcomeUnknown too, unless it is ErrClosed or damage, which no repeat cures.
+// It is not atomic. After an error, any first part of posts may have been posted. If this call may
+// have posted some, its error matches client.ErrOutcomeUnknown too, unless it is ErrClosed or damage, which no repeat cures.
 // Repeat the call to post the rest, in order. A recovery of m's key group during the
 // call may have lost its earlier posts, and so ends it with client.ErrUnavailable.
 func (l *Ledger) PostAll(ctx context.Context, m Merchant, posts []Posting) ([]Answer, error) {
@@ -117,7 +117,7 @@ type importer struct {
 	upgraded bool
 	// touched means that the call has made a write, after which reads see every hold from before the call.
 	touched bool
-	// mayHavePosted means that a batch has applied, or has an unknown outcome.
+	// mayHavePosted means that a batch has used a new ID, or has an unknown outcome.
 	mayHavePosted bool
 }
 
@@ -186,7 +186,7 @@ func (in *importer) postWave(ctx context.Context, posts []*openPost) error {
 	}
 	pending.Wait()
 	for _, s := range batches {
-		in.mayHavePosted = in.mayHavePosted || s.result.Succeeded || errors.Is(s.err, client.ErrOutcomeUnknown)
+		in.mayHavePosted = in.mayHavePosted || usedAnID(s.result) || errors.Is(s.err, client.ErrOutcomeUnknown)
 	}
 	for _, s := range batches {
 		if s.err == nil {
@@ -328,6 +328,11 @@ func manyBatch(k keys, revision, copied int64, checked checkpoint, earlier, post
 	b.Then[0], b.Then[thenWritten], b.Then[manyHead] = posts[timed].beforePosts(), k.written(head, posts[0].holding).Add(size), getHead
 	b.Then[manyPosts] = client.Nested(each)
 	return b
+}
+
+// usedAnID reports whether a manyBatch has given any post its first answer.
+func usedAnID(result client.Result) bool {
+	return result.Succeeded && slices.ContainsFunc(result.Ops[manyPosts].Batch.Results, func(one *client.OpResult) bool { return one.Batch.Succeeded })
 }
 
 // settleBatch reads the results of a manyBatch that succeeded.

@@ -20,3 +20,17 @@ func TestPostAllHasAnUnknownOutcomeOnlyIfItFailsAfterPosting(t *testing.T) {
 		}
 	}
 }
+
+// A caller that is told of an unknown outcome repeats the call, and must come to hear what stops it.
+func TestARepeatOfPostAllThatPostsNothingNamesItsObstacle(t *testing.T) {
+	s := newMarket(t)
+	l := New(unhurried{s.ledger(nil).transactor})
+	for repeats := range 2 {
+		var writes atomic.Int64
+		s.intercept.Store(new(func(*api.Request) bool { return writes.Add(1) > 1 }))
+		_, err := l.PostAll(t.Context(), shop, firstPosts(300))
+		if !errors.Is(err, client.ErrDiskFull) || errors.Is(err, client.ErrOutcomeUnknown) != (repeats == 0) {
+			t.Errorf("after %d repeats, got %v", repeats, err)
+		}
+	}
+}
