@@ -53,7 +53,7 @@ const (
 //	declined          FAILED_PRECONDITION   final for the ID
 //	conflict          ALREADY_EXISTS        final: the ID has other content
 //	not-found         NOT_FOUND             no entry, or no hold, has the ID yet
-//	hold-ended        FAILED_PRECONDITION   final: the hold is captured, voided or expired
+//	hold-ended        FAILED_PRECONDITION   final: the hold is captured, voided, expired or declined
 //	no-account        NOT_FOUND             the account has not been opened yet
 //	closed            FAILED_PRECONDITION   final: the account is closed
 //	not-empty         FAILED_PRECONDITION   the account cannot be closed yet
@@ -107,7 +107,7 @@ type LedgerClient interface {
 	ListAccounts(ctx context.Context, in *ListAccountsRequest, opts ...grpc.CallOption) (*ListAccountsResponse, error)
 	// Reconcile reads all of a merchant's entries, and fails with damaged unless they add up.
 	Reconcile(ctx context.Context, in *AccountRequest, opts ...grpc.CallOption) (*ReconcileResponse, error)
-	// TornTransfers finds the transfers whose legs do not add up to zero, as after a recovery.
+	// TornTransfers finds the transfers that have lost a leg, as after a recovery.
 	// It reads every entry of every account, so it can take hours.
 	TornTransfers(ctx context.Context, in *TornTransfersRequest, opts ...grpc.CallOption) (*TornTransfersResponse, error)
 	// TrialBalance adds up accounts' balances at one cut, which has all the legs of a transfer or none.
@@ -330,7 +330,7 @@ type Ledger_FeedClient = grpc.ServerStreamingClient[LedgerFeedResponse]
 //	declined          FAILED_PRECONDITION   final for the ID
 //	conflict          ALREADY_EXISTS        final: the ID has other content
 //	not-found         NOT_FOUND             no entry, or no hold, has the ID yet
-//	hold-ended        FAILED_PRECONDITION   final: the hold is captured, voided or expired
+//	hold-ended        FAILED_PRECONDITION   final: the hold is captured, voided, expired or declined
 //	no-account        NOT_FOUND             the account has not been opened yet
 //	closed            FAILED_PRECONDITION   final: the account is closed
 //	not-empty         FAILED_PRECONDITION   the account cannot be closed yet
@@ -384,7 +384,7 @@ type LedgerServer interface {
 	ListAccounts(context.Context, *ListAccountsRequest) (*ListAccountsResponse, error)
 	// Reconcile reads all of a merchant's entries, and fails with damaged unless they add up.
 	Reconcile(context.Context, *AccountRequest) (*ReconcileResponse, error)
-	// TornTransfers finds the transfers whose legs do not add up to zero, as after a recovery.
+	// TornTransfers finds the transfers that have lost a leg, as after a recovery.
 	// It reads every entry of every account, so it can take hours.
 	TornTransfers(context.Context, *TornTransfersRequest) (*TornTransfersResponse, error)
 	// TrialBalance adds up accounts' balances at one cut, which has all the legs of a transfer or none.

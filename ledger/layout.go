@@ -146,10 +146,10 @@ const templateRoom = len(entryTag + "  0253402300799999 -9223372036854775808 128
 // captureMark starts the IDLENGTH of each leg of a capture. Earlier releases read the same number.
 const captureMark = "0"
 
-func entryTemplate(p Posting, whose timing, ofCapture bool) []byte {
-	b := append(make([]byte, 0, templateRoom+len(p.ID)+len(p.Data)), entryTag+"  "...)
+func entryTemplate(p Posting, whose timing, ofCapture bool, count legCount) []byte {
+	b := append(make([]byte, 0, templateRoom+count.legs+len(p.ID)+len(p.Data)), entryTag+"  "...)
 	b = appendPadded(b, max(0, p.Time.UnixMilli()), int(whose))
-	b = append(strconv.AppendInt(append(b, ' '), p.Amount, 10), ' ')
+	b = append(count.appendAmount(append(b, ' '), p.Amount), ' ')
 	if ofCapture {
 		b = append(b, captureMark...)
 	}
@@ -165,7 +165,7 @@ func (p Posting) checkSize() error {
 	if templateRoom+len(p.ID)+spliced+len(p.Data) <= maxValue {
 		return nil
 	}
-	if size := len(entryTemplate(Posting{ID: p.ID, Amount: p.Amount}, timeOfPoster, false)) + spliced + len(p.Data); size > maxValue {
+	if size := len(entryTemplate(Posting{ID: p.ID, Amount: p.Amount}, timeOfPoster, false, legCount{})) + spliced + len(p.Data); size > maxValue {
 		return fmt.Errorf("%w: %w: the entry could have %d bytes, and the limit is %d", ErrInvalid, client.ErrInvalid, size, maxValue)
 	}
 	return nil
@@ -178,6 +178,7 @@ type storedEntry struct {
 	// It is 0 in format 1.
 	latest int64
 	timing timing
+	count  legCount
 }
 
 func (m Merchant) parseEntry(kv *client.KeyValue) (storedEntry, error) {
@@ -188,7 +189,10 @@ func (m Merchant) parseEntry(kv *client.KeyValue) (storedEntry, error) {
 	if timed {
 		rest, _ = cutNumbers(rest, &e.Balance, &e.latest) // A failure leaves nothing, and so fails the next.
 		e.timing = timingOf(rest)
-		rest, _ = cutNumbers(rest, &unixMilli, &e.Amount)
+		if rest, _ = cutNumbers(rest, &unixMilli); e.timing == timeOfLeg {
+			e.count = legCountOf(rest)
+		}
+		rest, _ = cutNumbers(rest, &e.Amount)
 		e.Capture = e.timing == timeOfLeg && bytes.HasPrefix(rest, []byte(captureMark))
 		rest, ok = cutNumbers(rest, &idLength)
 		e.Time = time.UnixMilli(unixMilli).UTC()

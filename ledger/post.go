@@ -199,6 +199,7 @@ type attempt struct {
 	now    time.Time
 	// ofCapture means that the entry is one of a capture's legs.
 	ofCapture bool
+	count     legCount
 	// copied is a round of Archive that had been copied before this attempt looked in
 	// the archive, or 0 if it did not look.
 	copied int64
@@ -334,7 +335,7 @@ func (a *attempt) verdict(id string, head headAt) client.Op {
 
 // writeEntry returns the operations that make the entry and its receipt. They must start their branch.
 func (a *attempt) writeEntry(id string, head headAt, balance ...client.Bound) []client.Op {
-	entries, value := a.of(liveEntries), entryTemplate(a.Posting, a.timing, a.ofCapture)
+	entries, value := a.of(liveEntries), entryTemplate(a.Posting, a.timing, a.ofCapture, a.count)
 	numbers := []client.Splice{
 		client.InKey(addSeq, len(entries), seqDigits),
 		client.InValue(addBalance, entryBalanceOffset, 0), client.InValue(raiseLatest, entryLatestOffset, 0),

@@ -49,12 +49,13 @@ func (l *Ledger) newSettlement(t Transfer, holdKey string) (*settlement, error) 
 	}
 	s, now := &settlement{l: l}, l.now()
 	data := Entry{Transfer: t.name(holdKey), Data: t.Data}.storedData()
-	for _, given := range t.Legs {
+	counts := t.legCounts()
+	for i, given := range t.Legs {
 		a, err := given.Merchant.newAttempt(Posting{ID: t.ID, Amount: given.Amount, Floor: given.Floor, Data: data}, now)
 		if err != nil {
 			return nil, err
 		}
-		a.timing, a.ofCapture, a.tentative = timeOfLeg, holdKey != "", true
+		a.timing, a.ofCapture, a.count, a.tentative = timeOfLeg, holdKey != "", counts[i], true
 		s.legs = append(s.legs, &leg{attempt: a, m: given.Merchant})
 	}
 	return s, nil

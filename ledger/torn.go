@@ -14,7 +14,7 @@ import (
 	"tallybrook.example/leasekeeper/client"
 )
 
-// TornTransfer is one whose legs do not add up to zero, because a recovery or a partial restore has lost some.
+// TornTransfer is one of whose legs a recovery or a partial restore has lost some.
 type TornTransfer struct {
 	// ID and Name are the ID and the Transfer of its entries.
 	ID, Name string
@@ -33,7 +33,7 @@ const (
 	accountsAtOnce = 64
 )
 
-// TornTransfers finds the transfers from before the call that lack a leg, unless the legs that they lack add up to zero.
+// TornTransfers finds the transfers from before the call that lack a leg. One that release 0.3 posted shows only if the rest do not add up to zero.
 // It reads every entry of every account, twice if any is torn or transfers go on meanwhile. It needs a client.Transactor.
 func (l *Ledger) TornTransfers(ctx context.Context) ([]TornTransfer, error) {
 	if l.transactor == nil {
@@ -62,25 +62,30 @@ func (s *tornSearch) bucket(name string) (sum *uint64, weight uint64) {
 
 func (s *tornSearch) addUp(ctx context.Context) error {
 	began := s.l.now()
-	return s.eachLeg(ctx, func(m Merchant, name string, e Entry) {
+	return s.eachLeg(ctx, func(m Merchant, name string, e storedEntry) {
 		// The transfers that are made meanwhile are often seen in part, and would fill the buckets.
 		if made := e.Time.Add(-clockAllowance); e.Transfer != "" && made.After(began) && made.Before(s.l.now()) {
 			return
 		}
 		sum, weight := s.bucket(name)
-		*sum += weight * uint64(e.Amount)
+		*sum += weight * (uint64(e.Amount) + weight*uint64(e.count.share()))
 		s.lastLeg[maphash.Comparable(hashSeed, m)] = e.Seq
 	})
 }
 
 // name judges only transfers of which addUp saw a leg. Those had committed before any account is read again.
 func (s *tornSearch) name(ctx context.Context) ([]TornTransfer, error) {
-	open := map[string]TornTransfer{}
-	err := s.eachLeg(ctx, func(m Merchant, name string, e Entry) {
+	type suspect struct {
+		TornTransfer
+		found, legs int
+	}
+	open := map[string]suspect{}
+	err := s.eachLeg(ctx, func(m Merchant, name string, e storedEntry) {
 		if sum, _ := s.bucket(name); *sum == 0 {
 			return
 		}
 		t := open[name]
+		t.found, t.legs = t.found+1, max(t.legs, e.count.legs)
 		if t.Sum += e.Amount; e.Transfer != "" && e.Seq <= s.lastLeg[maphash.Comparable(hashSeed, m)] {
 			t.ID, t.Name, t.Merchant = e.ID, name, m
 		}
@@ -91,8 +96,8 @@ func (s *tornSearch) name(ctx context.Context) ([]TornTransfer, error) {
 	}
 	var torn []TornTransfer
 	for _, t := range open {
-		if t.Sum != 0 && t.Name != "" {
-			torn = append(torn, t)
+		if (t.Sum != 0 || t.found < t.legs) && t.Name != "" {
+			torn = append(torn, t.TornTransfer)
 		}
 	}
 	slices.SortFunc(torn, func(a, b TornTransfer) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Name, b.Name)) })
@@ -100,7 +105,7 @@ func (s *tornSearch) name(ctx context.Context) ([]TornTransfer, error) {
 }
 
 // eachLeg shows visit every leg, and every post that stands in for one, with its transfer's name. The visits do not overlap.
-func (s *tornSearch) eachLeg(ctx context.Context, visit func(m Merchant, name string, e Entry)) error {
+func (s *tornSearch) eachLeg(ctx context.Context, visit func(m Merchant, name string, e storedEntry)) error {
 	var mu sync.Mutex
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(accountsAtOnce)
@@ -113,17 +118,14 @@ func (s *tornSearch) eachLeg(ctx context.Context, visit func(m Merchant, name st
 			if _, err := s.l.transactor.Do(ctx, client.Batch{Then: []client.Op{client.Get(m.keys().of(headKey))}}); err != nil {
 				return err
 			}
-			for e, err := range s.l.Entries(ctx, m, 1, math.MaxInt64) {
-				if err != nil {
-					return err
-				}
+			return s.l.history(m).entriesAfter(ctx, new(Bookmark), math.MaxInt64, func(e storedEntry) bool {
 				if settled, settles := strings.CutPrefix(e.ID, SettlingID); e.Transfer != "" || settles && len(settled) == transferNameBytes {
 					mu.Lock()
 					visit(m, cmp.Or(e.Transfer, settled), e)
 					mu.Unlock()
 				}
-			}
-			return nil
+				return true
+			})
 		})
 	}
 	return reads.Wait()

@@ -3,12 +3,12 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func TestOnlyTransfersThatLackALegAreTornWhileOthersGoOn(t *testing.T) {
@@ -39,13 +39,45 @@ func TestOnlyTransfersThatLackALegAreTornWhileOthersGoOn(t *testing.T) {
 	wantTorn(0)
 }
 
-func TestATransferThatLacksLegsWhichAddUpToZeroIsTorn(t *testing.T) {
+func TestATransferThatLacksAnyOfItsLegsIsTorn(t *testing.T) {
+	t.Parallel()
 	l, ctx := newMarket(t).ledger(nil), t.Context()
-	check(t, errorOf(l.Transfer(ctx, Transfer{ID: "a", Legs: []Leg{{shop, -100, nil}, {fees, 100, nil}, {exchange, -110, nil}, {dollars, 110, nil}}})))
-	check(t, errorOf(l.kv.DeleteRange(ctx, client.Prefix("west/"))))
-	torn, err := l.TornTransfers(ctx)
-	if check(t, err); len(torn) == 0 {
-		err = errors.New("both legs in dollars are lost, and no transfer is torn")
+	var transfers []Transfer
+	var lost [][]Leg
+	for _, amounts := range [][]int64{{-100, 100, -110, 110}, {0, -5, 5}, {0, 0}} {
+		for losses := 1; losses < 1<<len(amounts)-1; losses++ {
+			transfer, gone := Transfer{ID: fmt.Sprint(amounts, losses)}, []Leg(nil)
+			for i, amount := range amounts {
+				leg := Leg{Merchant{transfer.ID, uint32(i)}, amount, nil}
+				check(t, errorOf(l.Open(ctx, leg.Merchant, "EUR")))
+				if transfer.Legs = append(transfer.Legs, leg); losses&(1<<i) != 0 {
+					gone = append(gone, leg)
+				}
+			}
+			check(t, errorOf(l.Transfer(ctx, transfer)))
+			transfers, lost = append(transfers, transfer), append(lost, gone)
+		}
 	}
-	known.Failure(t, "lost-legs-that-cancel", err)
+	wantTorn := func(count int) {
+		t.Helper()
+		if torn, err := l.TornTransfers(ctx); err != nil || len(torn) != count {
+			t.Fatalf("%d transfers are torn, %v, want %d", len(torn), err, count)
+		}
+	}
+	wantTorn(0)
+	for _, leg := range slices.Concat(lost...) {
+		check(t, errors.Join(errorOf(l.kv.DeleteRange(ctx, client.Prefix(leg.Merchant.String()))), errorOf(l.Open(ctx, leg.Merchant, "EUR"))))
+	}
+	wantTorn(len(transfers))
+	for i, transfer := range transfers {
+		if i%2 == 0 {
+			slices.Reverse(transfer.Legs)
+			check(t, errorOf(l.Transfer(ctx, transfer)))
+			continue
+		}
+		for _, leg := range lost[i] {
+			check(t, errorOf(l.Post(ctx, leg.Merchant, Posting{ID: SettlingID + transfer.name(""), Amount: leg.Amount})))
+		}
+	}
+	wantTorn(0)
 }
