@@ -103,7 +103,7 @@ func (p *process) withCaller(ctx context.Context, conn *framed.Conn) context.Con
 func (m *member) newSecurity() *security.Service {
 	return security.New(security.Config{
 		Node: m.id.Node, Local: m.guarded, Nodes: func() []membership.Node { return m.tracker.View().Nodes },
-		Conn: m.transport.Conn, Do: m.router.Do, Version: m.version,
+		Conn: m.transport.ControlConn, Do: m.router.Do, Version: m.version,
 	})
 }
 

@@ -83,7 +83,7 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	local.RangeBytes = m.cfg.Limits.RangeBytes
 	local.OnConfirm = m.confirm
 	operators := admin.New(admin.Config{
-		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.Conn, NextRangeID: m.rangeIDs.Next,
+		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.ControlConn, NextRangeID: m.rangeIDs.Next,
 	})
 	feeds := m.serveFeeds(s)
 	books := m.registerPublic(s.Clients, m.id, forUsers, feeds.Run, &m.etcdWrites, operators, m.probe)

@@ -92,7 +92,7 @@ func (m *member) serveUpgrades(s *transport.Servers, vitals api.AdminLocalServer
 		if id == m.id.Node {
 			return upgrade.Self(local, vitals), nil
 		}
-		conn, err := m.transport.Conn(id)
+		conn, err := m.transport.ControlConn(id)
 		return upgrade.Peer(conn), err
 	})
 	api.RegisterUpgradeServer(s.Clients, m.upgrades)

@@ -13,3 +13,5 @@ A build from before the work on takeovers and flow control failed 1 of 20, so th
 says itself that it wants no leases, is now sent old entries only from 8 s after its last silence. Ranges that need it for a quorum do not wait.
 
 The test then passed 30 runs of 30. At the earlier rate of failure, that would happen by chance about one time in ten.
+
+It was chance. The test failed again, and the [true cause](status-behind-a-backlog.md) was another.

@@ -90,7 +90,8 @@ type Endpoint struct {
 	listener net.Listener
 	accepted [lanes]chan net.Conn
 	closed   chan struct{}
-	calls    *rpc.Pool
+	// calls has the connections of Transport.Conn, and control those of Transport.ControlConn.
+	calls, control *rpc.Pool
 	// former is the node that was last proved old here, or nil. The call that brought the proof may
 	// never get its answer, so those whom that node misled are told for as long as they call it.
 	former atomic.Pointer[Config]
@@ -118,7 +119,7 @@ func NewEndpoint(listener net.Listener, opts Options) (*Endpoint, error) {
 	for i := range e.accepted {
 		e.accepted[i] = make(chan net.Conn)
 	}
-	e.calls = rpc.NewPeerPool(opts.DialNodes, e.dialer(callLane), grpc.WithTransportCredentials(opts.DialNodes.Vetted(e.certified.proved)))
+	e.calls, e.control = e.newPool(), e.newPool()
 	if opts.ServeClients != nil || opts.ServeNodes != nil || opts.DialNodes != nil {
 		go e.reviewCertificates()
 	}
@@ -126,10 +127,14 @@ func NewEndpoint(listener net.Listener, opts Options) (*Endpoint, error) {
 	return e, nil
 }
 
+func (e *Endpoint) newPool() *rpc.Pool {
+	return rpc.NewPeerPool(e.opts.DialNodes, e.dialer(callLane), grpc.WithTransportCredentials(e.opts.DialNodes.Vetted(e.certified.proved)))
+}
+
 // Close frees the port, and ends the calls that this node has made.
 func (e *Endpoint) Close() error {
 	close(e.closed)
-	return errors.Join(e.listener.Close(), e.calls.Close())
+	return errors.Join(e.listener.Close(), e.calls.Close(), e.control.Close())
 }
 
 // Stranger returns a connection to whatever node is at addr, for the Formation service.

@@ -264,6 +264,7 @@ func (s *frameSender) redial() error {
 		s.t.endpoint.opts.Logger.Warn("replaced a silent connection to a peer", "peer", s.to)
 		// Whatever swallowed it has probably swallowed these, and gRPC takes 15 s to notice.
 		s.t.endpoint.calls.Redial(conn.addr)
+		s.t.endpoint.control.Redial(conn.addr)
 		s.t.snapshots.Redial(conn.addr)
 	}
 	return nil

@@ -105,6 +105,12 @@ func (t *Transport) Conn(to ranges.NodeID) (grpc.ClientConnInterface, error) {
 	return t.reach(to, t.endpoint.calls.Conn)
 }
 
+// ControlConn is Conn for the calls that operators' commands make. It carries no client's
+// work, of which a slow link can have many seconds queued just when an operator must reach the node.
+func (t *Transport) ControlConn(to ranges.NodeID) (grpc.ClientConnInterface, error) {
+	return t.reach(to, t.endpoint.control.Conn)
+}
+
 func (t *Transport) address(of ranges.NodeID) (string, error) {
 	addr := t.cfg.Resolve(of)
 	if addr == "" {
