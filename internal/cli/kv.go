@@ -143,15 +143,12 @@ partway, it exits 4.`,
 	return cmd
 }
 
-// spanToDelete refuses empty and missing bounds, so that an unset shell variable
-// cannot widen a delete.
+// spanToDelete refuses empty and missing bounds.
 func spanToDelete(cmd *cobra.Command, args []string) (keys.Span, error) {
-	flags := cmd.Flags()
-	for _, name := range []string{"prefix", "from", "to"} {
-		if flags.Changed(name) && cmd.Flag(name).Value.String() == "" {
-			return keys.Span{}, usagef(cmd, "--%s is empty, so nothing was deleted: use --all if you mean every key", name)
-		}
+	if name := emptyBound(cmd); name != "" {
+		return keys.Span{}, usagef(cmd, "--%s is empty, so nothing was deleted: use --all if you mean every key", name)
 	}
+	flags := cmd.Flags()
 	one, all := len(args) == 1, switchedOn(cmd, "all")
 	prefix, from, to := flags.Changed("prefix"), flags.Changed("from"), flags.Changed("to")
 	switch some := prefix || from || to; {

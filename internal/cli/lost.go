@@ -41,6 +41,9 @@ func printLost(w io.Writer, lost []lostSpan) {
 
 // findLost returns the lost keys that the command's span flags choose, in order.
 func findLost(cmd *cobra.Command, cluster *cluster) ([]lostSpan, error) {
+	if name := emptyBound(cmd); name != "" {
+		return nil, usagef(cmd, "--%s is empty: leave it out if you mean no bound", name)
+	}
 	span, err := parseSpan(cmd)
 	if err != nil {
 		return nil, err

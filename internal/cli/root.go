@@ -39,7 +39,7 @@ func usagef(cmd *cobra.Command, format string, args ...any) error {
 // Run runs one command line and returns its exit code. A command winds down
 // when ctx ends.
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
-	root := newRoot()
+	root := newRoot(args...)
 	root.SetArgs(args)
 	root.SetIn(stdin)
 	root.SetOut(stdout)
@@ -61,7 +61,7 @@ func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.
 	return code
 }
 
-func newRoot() *cobra.Command {
+func newRoot(line ...string) *cobra.Command {
 	root := group("leasekeeper", "A replicated key-value store whose ranges always have a ready leaseholder",
 		newStartCommand(),
 		newInitCommand(),
@@ -104,7 +104,7 @@ backup, restore, recover and lost that check, confirm or leave something out.`
   leasekeeper put --addr 127.0.0.1:7001 greeting hello`
 	root.SilenceErrors, root.SilenceUsage = true, true
 	root.PersistentPreRunE = func(cmd *cobra.Command, args []string) error {
-		if err := readEnvironment(cmd.Flags()); err != nil {
+		if err := errors.Join(refuseMistakes(cmd, line), readEnvironment(cmd.Flags())); err != nil {
 			return usagef(cmd, "%w", err)
 		}
 		if err := errors.Join(cmd.ValidateRequiredFlags(), cmd.ValidateFlagGroups(), refuseURLs(cmd, args)); err != nil {

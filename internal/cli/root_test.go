@@ -50,6 +50,32 @@ func TestAMistypedCommandLineFails(t *testing.T) {
 	)
 }
 
+func TestAFlagBeforeACommandsLastWordIsRefused(t *testing.T) {
+	serveKeys(t, 0)
+	for _, line := range []string{"--json status --check", "ledger --json transfer --id pay --leg east/1=-5 --leg east/2=5", "upgrade --finalize", "node --confirm 3"} {
+		runSteps(t, step{args: line, code: exitUsage, err: "flags go after the last word"})
+	}
+}
+
+func TestNoFlagIsDroppedInSilence(t *testing.T) {
+	serveKeys(t, 0)
+	runSteps(t,
+		step{args: "delete --prefix a/ --prefix c/", code: exitUsage, err: "--prefix takes one value"},
+		step{args: "ledger post east/1 --id s1 --amount 100 --id s2 --amount 7", code: exitUsage, err: "--id takes one value"},
+		step{args: "ledger reconcile --all --prefix east/ --prefix west/", code: exitUsage, err: "--prefix takes one value"},
+		step{args: "node safe-to-stop --node 1 --node 5", code: exitUsage, err: "--node takes one value"},
+		step{args: "ledger post east/2 --id z --amount=-999 --data --floor=0", code: exitUsage, err: "--data has no value"},
+		step{args: "delete --prefix=--json --prefix=--json --timeout 1m --timeout 2m", out: "deleted 0 keys\n"},
+	)
+}
+
+func TestAnEmptyBoundReleasesNoLostKeys(t *testing.T) {
+	serveKeys(t, 0)
+	for _, flag := range []string{"--prefix", "--from", "--to"} {
+		runSteps(t, step{args: "lost release --confirm " + flag + "=", code: exitUsage, err: flag + " is empty"})
+	}
+}
+
 func TestAFlagBeatsItsVariable(t *testing.T) {
 	serveKeys(t, 0)
 	t.Setenv("LEASEKEEPER_JSON", "true")

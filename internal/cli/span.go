@@ -37,6 +37,17 @@ func addSpanFlags(cmd *cobra.Command) {
 	addEscapedFlag(cmd)
 }
 
+// emptyBound names a span flag that was given with no text, if there is one. A command that
+// changes keys refuses that, so that an unset shell variable cannot widen its span.
+func emptyBound(cmd *cobra.Command) string {
+	for _, name := range []string{"prefix", "from", "to"} {
+		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "" {
+			return name
+		}
+	}
+	return ""
+}
+
 // parseSpan returns the keys that satisfy all of --prefix, --from and --to.
 func parseSpan(cmd *cobra.Command) (keys.Span, error) {
 	var bounds [3][]byte
