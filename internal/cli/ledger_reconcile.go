@@ -30,7 +30,7 @@ func newLedgerReconcileCommand() *cobra.Command {
 		Short: "Check that accounts' entries add up",
 		Long: `Read every entry of an account, or of all accounts. Check that none is missing or
 altered, that they add up to the balance, and that no ID could be posted again.
-Posts may go on meanwhile. Exits 1 if any account is damaged, and names each.
+Posts may go on meanwhile. Exits 3 if any account is damaged, and names each.
 
 With --all and no --prefix, it then names each transfer that has lost a leg.`,
 		Example: `  leasekeeper ledger reconcile east/42
@@ -106,10 +106,10 @@ func (r reconcileResult) report(cmd *cobra.Command) error {
 		fmt.Fprintf(w, "accounts that add up: %d, entries: %d\n", r.Accounts, r.Entries)
 	})
 	if err == nil && len(r.Damaged) > 0 {
-		return namedError{fmt.Errorf("found damage in %s", count(len(r.Damaged), "account")), "damaged"}
+		return exitError{namedError{fmt.Errorf("found damage in %s", count(len(r.Damaged), "account")), "damaged"}, exitNo}
 	}
 	if err == nil && r.TornCount > 0 {
-		return namedError{fmt.Errorf("found %s with a lost leg: repeat each", count(r.TornCount, "transfer")), "damaged"}
+		return exitError{namedError{fmt.Errorf("found %s with a lost leg: repeat each", count(r.TornCount, "transfer")), "damaged"}, exitNo}
 	}
 	return err
 }

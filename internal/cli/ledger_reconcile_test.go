@@ -25,7 +25,7 @@ func TestReconcileNamesTheTransfersThatARecoveryHasTorn(t *testing.T) {
 	}
 	var out strings.Builder
 	code := Run(t.Context(), strings.Fields("ledger reconcile --all"), nil, &out, &out)
-	if code != exitFailed || !regexp.MustCompile(`transfer pay .*east/1.* -5`).MatchString(out.String()) {
+	if code != exitNo || !regexp.MustCompile(`transfer pay .*east/1.* -5`).MatchString(out.String()) {
 		t.Errorf("it exited %d with %s", code, &out)
 	}
 	outputOf(t, "ledger open west/2 --currency EUR", transfer, "ledger reconcile --all")

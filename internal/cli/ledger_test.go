@@ -158,7 +158,7 @@ func TestAnImportChecksEverythingFirstAndCanBeRepeated(t *testing.T) {
 	}
 	runSteps(t,
 		step{args: "ledger reconcile --all --prefix east/", out: "accounts that add up: 1, entries: 2500\n"},
-		step{args: "ledger reconcile --all", code: exitFailed, err: "found damage in 1 account",
+		step{args: "ledger reconcile --all", code: exitNo, err: "found damage in 1 account",
 			out: "west/0  the ledger of west/{00000000} is damaged: 0 entries were counted, but the newest is \"west/{00000000}/e/000000000001\"\naccounts that add up: 1, entries: 2500\n"},
 	)
 }

@@ -222,7 +222,7 @@ func newWorkloadCheckCommand() *cobra.Command {
 		Use:   "check FILE",
 		Short: "Check that the posts saved by 'workload ledger --save' are all stored",
 		Long: `Check that each post saved by 'workload ledger --save' is stored as its receipt
-said, and that its merchant reconciles. It only reads. Exits 1 if any is not.`,
+said, and that its merchant reconciles. It only reads. Exits 3 if any is not.`,
 		Example: "  leasekeeper workload check --dir mylab posts.jsonl",
 		Args:    arguments(1, 1),
 	}
@@ -236,12 +236,16 @@ said, and that its merchant reconciles. It only reads. Exits 1 if any is not.`,
 		return target.with(cmd, func(l *ledger.Ledger, _ *lab.Cluster) error {
 			progress := newProgress(cmd)
 			v, err := workload.Verify(cmd.Context(), l, file, target.timeout, func(posts int64) { progress.print(fmt.Sprint("checking post ", posts)) })
+			verdict := v.Err()
+			if v.Wrong > 0 {
+				verdict = exitError{verdict, exitNo}
+			}
 			if err != nil {
-				return errors.Join(v.Err(), fmt.Errorf("checking %s: %w", args[0], err))
+				return errors.Join(verdict, fmt.Errorf("checking %s: %w", args[0], err))
 			}
 			return errors.Join(printResult(cmd, v, func(w io.Writer) {
 				fmt.Fprintf(w, "checked %s of %s: %d wrong\n%s", count(v.Posts, "post"), count(v.Merchants, "merchant"), v.Wrong, safeLines(v.Examples()))
-			}), v.Err())
+			}), verdict)
 		})
 	}
 	return cmd
