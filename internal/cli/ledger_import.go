@@ -62,8 +62,8 @@ A statement's legs are never posted. Repeat their transfers and captures first.`
 			cmd.PrintErrf("Ignoring the columns %.40q.\n", file.Ignored)
 		}
 		return cluster.withLedger(func(books api.LedgerClient) error {
-			run := &importRun{books: books, accounts: rowsByAccount(file.Rows), result: importResult{Refused: []refusedRow{}}}
-			status := func() string { return fmt.Sprintf("posted %d of %s", run.answered(), count(len(file.Rows), "row")) }
+			run := &importRun{books: books, accounts: file.Accounts, result: importResult{Refused: []refusedRow{}}}
+			status := func() string { return fmt.Sprintf("posted %d of %s", run.answered(), count(file.RowCount, "row")) }
 			result, err := meanwhile(cmd, status, func() (importResult, error) { return run.all(cmd.Context()) })
 			if err != nil {
 				return err
@@ -72,18 +72,6 @@ A statement's legs are never posted. Repeat their transfers and captures first.`
 		})
 	}
 	return cmd
-}
-
-func rowsByAccount(rows []sheet.Row) (accounts [][]sheet.Row) {
-	places := map[ledger.Merchant]int{}
-	for _, row := range rows {
-		place, seen := places[row.Merchant]
-		if !seen {
-			place, places[row.Merchant], accounts = len(accounts), len(accounts), append(accounts, nil)
-		}
-		accounts[place] = append(accounts[place], row)
-	}
-	return accounts
 }
 
 type importResult struct {
@@ -127,9 +115,8 @@ func firstMistakes(all []error) error {
 
 // importRun posts one file.
 type importRun struct {
-	books api.LedgerClient
-	// accounts has each account's rows, in the file's order.
-	accounts [][]sheet.Row
+	books    api.LedgerClient
+	accounts []*sheet.Account
 
 	mu     sync.Mutex
 	result importResult
@@ -144,7 +131,7 @@ func (r *importRun) answered() int {
 func (r *importRun) all(ctx context.Context) (importResult, error) {
 	err := r.checkAccounts(ctx)
 	if err == nil {
-		err = r.setLegsAside(ctx)
+		err = r.checkLegs(ctx)
 	}
 	if err != nil {
 		return importResult{}, fmt.Errorf("%w\nNothing was posted", err)
@@ -170,22 +157,22 @@ func (r *importRun) eachAccount(ctx context.Context, work func(ctx context.Conte
 
 func (r *importRun) checkAccounts(ctx context.Context) error {
 	mistakes := make([]error, len(r.accounts))
-	err := r.eachAccount(ctx, func(ctx context.Context, account int) error {
-		first := r.accounts[account][0]
-		m := ledgerapi.Merchant(first.Merchant)
+	err := r.eachAccount(ctx, func(ctx context.Context, i int) error {
+		account := r.accounts[i]
+		m := ledgerapi.Merchant(account.Merchant)
 		state, err := r.books.GetAccount(ctx, &api.AccountRequest{Merchant: m})
 		if err == nil {
 			_, err = r.books.PostAll(ctx, &api.PostAllRequest{Merchant: m}) // This only tries the right to post.
 		}
 		switch {
 		case ledgerErrorName(err) != "":
-			mistakes[account] = fmt.Errorf("line %d: %w", first.Line, err)
+			mistakes[i] = fmt.Errorf("line %d: %w", account.FirstLine, err)
 		case err != nil:
 			return err
 		case state.Closed:
-			mistakes[account] = fmt.Errorf("line %d: %w: %s", first.Line, namedError{ledger.ErrClosed, "closed"}, first.Merchant.Name())
+			mistakes[i] = fmt.Errorf("line %d: %w: %s", account.FirstLine, namedError{ledger.ErrClosed, "closed"}, account.Merchant.Name())
 		default:
-			mistakes[account] = checkCurrency(r.accounts[account], state.Currency)
+			mistakes[i] = checkCurrency(account, state.Currency)
 		}
 		return nil
 	})
@@ -193,8 +180,8 @@ func (r *importRun) checkAccounts(ctx context.Context) error {
 }
 
 // checkCurrency names an account's first row in another currency. An account from before currencies takes any one.
-func checkCurrency(rows []sheet.Row, currency string) error {
-	for _, row := range rows {
+func checkCurrency(account *sheet.Account, currency string) error {
+	for row := range account.Rows() {
 		if currency = cmp.Or(currency, row.Currency); row.Currency != "" && !strings.EqualFold(row.Currency, currency) {
 			return namedError{fmt.Errorf("line %d: the row is in %.20q, and %s is in %.20q", row.Line, row.Currency, row.Merchant.Name(), currency), "currency"}
 		}
@@ -203,23 +190,39 @@ func checkCurrency(rows []sheet.Row, currency string) error {
 }
 
 func (r *importRun) post(ctx context.Context, account int) error {
-	for rows := r.accounts[account]; len(rows) > 0; {
-		req := &api.PostAllRequest{Merchant: ledgerapi.Merchant(rows[0].Merchant)}
-		for size := 0; len(req.Postings) < min(len(rows), importCallRows) && size < importCallBytes; {
-			row := rows[len(req.Postings)]
-			p := &api.Posting{Id: row.ID, Amount: row.Amount, Data: row.Data}
-			if !row.Time.IsZero() {
-				p.UnixMilli = new(row.Time.UnixMilli())
+	var rows []sheet.Row
+	size := 0
+	for row := range r.accounts[account].Rows() {
+		if row.Kind != sheet.Post {
+			continue
+		}
+		if rows, size = append(rows, row), size+len(row.Data); len(rows) == importCallRows || size >= importCallBytes {
+			if err := r.postInOneCall(ctx, rows); err != nil {
+				return err
 			}
-			req.Postings, size = append(req.Postings, p), size+len(row.Data)
+			rows, size = rows[:0], 0
 		}
-		resp, err := r.books.PostAll(ctx, req)
-		if err != nil {
-			return fmt.Errorf("posting to %s from line %d: %w", rows[0].Merchant.Name(), rows[0].Line, err)
-		}
-		r.note(rows, resp.Answers)
-		rows = rows[len(req.Postings):]
 	}
+	if len(rows) == 0 {
+		return nil
+	}
+	return r.postInOneCall(ctx, rows)
+}
+
+func (r *importRun) postInOneCall(ctx context.Context, rows []sheet.Row) error {
+	req := &api.PostAllRequest{Merchant: ledgerapi.Merchant(rows[0].Merchant)}
+	for _, row := range rows {
+		p := &api.Posting{Id: row.ID, Amount: row.Amount, Data: row.Data}
+		if !row.Time.IsZero() {
+			p.UnixMilli = new(row.Time.UnixMilli())
+		}
+		req.Postings = append(req.Postings, p)
+	}
+	resp, err := r.books.PostAll(ctx, req)
+	if err != nil {
+		return fmt.Errorf("posting to %s from line %d: %w", rows[0].Merchant.Name(), rows[0].Line, err)
+	}
+	r.note(rows, resp.Answers)
 	return nil
 }
 

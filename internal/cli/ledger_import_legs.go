@@ -14,16 +14,13 @@ import (
 	"tallybrook.example/leasekeeper/internal/ledgerapi/sheet"
 )
 
-// setLegsAside counts a statement's legs as posted earlier, and fails unless they have been. As a plain post,
+// checkLegs counts a statement's legs as posted earlier, and fails unless they have been. As a plain post,
 // a leg would lack its other legs, leave its hold open, and use up the ID that its transfer needs.
-func (r *importRun) setLegsAside(ctx context.Context) error {
+func (r *importRun) checkLegs(ctx context.Context) error {
 	var legs []sheet.Row
-	for i, rows := range r.accounts {
-		r.accounts[i] = rows[:0]
-		for _, row := range rows {
-			if row.Kind == sheet.Post {
-				r.accounts[i] = append(r.accounts[i], row)
-			} else {
+	for _, account := range r.accounts {
+		for row := range account.Rows() {
+			if row.Kind != sheet.Post {
 				legs = append(legs, row)
 			}
 		}
@@ -36,7 +33,8 @@ func (r *importRun) setLegsAside(ctx context.Context) error {
 			leg := legs[i]
 			posted, err := r.hasLeg(running, leg)
 			if !posted {
-				mistakes[i] = exitError{fmt.Errorf("line %d: %q is a leg of a %s that %s does not have: repeat it with 'ledger %[3]s' first", leg.Line, leg.ID, leg.Kind, leg.Merchant.Name()), exitUsage}
+				mistakes[i] = exitError{fmt.Errorf("line %d: %q is a leg of a %s that %s does not have: repeat it with 'ledger %[3]s' first. "+
+					"If the file is not from a statement, rename its columns kind and transfer", leg.Line, leg.ID, leg.Kind, leg.Merchant.Name()), exitUsage}
 			}
 			return err
 		})

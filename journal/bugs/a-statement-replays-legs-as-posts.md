@@ -23,3 +23,9 @@ Banks' files often have a column `kind` with values such as `transfer`, so that 
 ## Tests
 
 `TestAnImportNeverPostsALeg` and `TestEntriesTellCapturesFromTransfersAndPosts`.
+
+## A statement that had lost columns
+
+A later reading, by a model, found that deleting `seq`, `transfer` and `data` made a statement pass for another file, whose legs were posted. Any rule about the columns' names has such a gap, so the cells now decide too.
+A transfer's name under `transfer` marks a leg in any file. So does `transfer` or `capture` under `kind`, unless that column has a foreign word and never says `post`. The cost is that a bank's file of nothing but transfers is refused until its column is renamed.
+`TestALegIsNoPostWhileAnyColumnShowsWhatItIs` tries every set of columns, and failed before this.

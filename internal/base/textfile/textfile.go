@@ -33,9 +33,12 @@ func Lines(file []byte) (iter.Seq2[int, string], error) {
 
 // Split yields the same lines as Lines, each with the exact text between it and the next.
 func Split(file []byte) (iter.Seq2[string, string], error) {
-	text, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), file)
-	if err != nil {
-		return nil, err
+	text := bytes.TrimPrefix(file, []byte("\ufeff"))
+	if bytes.HasPrefix(file, []byte("\xff\xfe")) || bytes.HasPrefix(file, []byte("\xfe\xff")) {
+		var err error
+		if text, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), file); err != nil {
+			return nil, err
+		}
 	}
 	// The decoder puts U+FFFD for what it cannot read, which would end up in a key.
 	if lost := []byte(string(utf8.RuneError)); bytes.Contains(text, lost) && !bytes.HasSuffix(file, text) {

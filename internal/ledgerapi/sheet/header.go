@@ -28,7 +28,7 @@ type header struct {
 	separator rune
 	// padded means that it has spaces around its names. Spaces around the file's unquoted cells are then only layout.
 	padded bool
-	// statement means that the column kind says which rows are posts.
+	// statement means that every row must give its kind.
 	statement bool
 	// width counts its cells, with any empty ones at the end.
 	width int
@@ -40,9 +40,9 @@ type header struct {
 // findHeader takes the first line that has the required names, with whichever separator gives it them.
 func findHeader(lines []string) (header, error) {
 	fewest := requiredColumns
-	for i, line := range lines[:min(len(lines), maxTitleLines+1)] {
+	for i, line := range lines {
 		for _, separator := range separators {
-			names, _ := newReader(strings.ToLower(line), separator, true).Read() // A title need not be CSV.
+			names, _ := newReader(strings.NewReader(strings.ToLower(line)), separator, true).Read() // A title need not be CSV.
 			for j := range names {
 				names[j] = strings.TrimSpace(names[j])
 			}
@@ -61,7 +61,7 @@ func findHeader(lines []string) (header, error) {
 func newHeader(above []string, line string, separator rune, names []string) (header, error) {
 	// Sorting a whole sheet can move its header down, and the rows above it must not be taken for a title.
 	for i, title := range above {
-		cells, _ := newReader(title, separator, true).Read()
+		cells, _ := newReader(strings.NewReader(title), separator, true).Read()
 		if at := slices.Index(names, "account"); len(cells) >= len(requiredColumns) && at < len(cells) && !isBlank(slices.Delete(slices.Clone(cells), at, at+1)) {
 			if isAccount(cells[at]) {
 				return header{}, fmt.Errorf("line %d looks like a post, but comes before the columns' names on line %d", i+1, len(above)+1)

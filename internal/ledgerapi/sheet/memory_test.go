@@ -2,11 +2,25 @@ package sheet
 
 import (
 	"fmt"
-	"reflect"
+	"slices"
 	"testing"
-
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
+
+// rowsOfFile is a File with all its rows unpacked, in the order of their lines.
+type rowsOfFile struct {
+	File
+	Rows []Row
+}
+
+func readRows(text []byte) (rowsOfFile, error) {
+	file, err := Read(text)
+	var rows []Row
+	for _, account := range file.Accounts {
+		rows = slices.AppendSeq(rows, account.Rows())
+	}
+	slices.SortFunc(rows, func(a, b Row) int { return a.Line - b.Line })
+	return rowsOfFile{file, rows}, err
+}
 
 func TestAFileTakesASmallMultipleOfItsSize(t *testing.T) {
 	text := []byte("account,id,amount\n")
@@ -14,11 +28,10 @@ func TestAFileTakesASmallMultipleOfItsSize(t *testing.T) {
 		text = fmt.Appendf(text, "east/42,sale-%07d,100\n", n)
 	}
 	file, err := Read(text)
-	if err != nil {
-		t.Fatal(err)
+	if err != nil || file.RowCount != 1000 {
+		t.Fatal(file.RowCount, err)
 	}
-	if times := cap(file.Rows) * int(reflect.TypeFor[Row]().Size()) / len(text); times > 3 {
-		err = fmt.Errorf("its rows alone take %d times the file's size", times)
+	if size := cap(file.Accounts[0].packed); size > 2*len(text) {
+		t.Errorf("the rows of %d bytes take %d", len(text), size)
 	}
-	known.Failure(t, "import-memory", err)
 }

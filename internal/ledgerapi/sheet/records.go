@@ -5,6 +5,8 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
+	"io"
+	"iter"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -13,8 +15,8 @@ import (
 	"tallybrook.example/leasekeeper/ledger"
 )
 
-// readLines returns a file's lines, and the ending of each.
-func readLines(file []byte) (lines, endings []string, _ error) {
+// readLines returns a file's lines with the ending of each, and the first few, among which its header must be.
+func readLines(file []byte) (_ iter.Seq2[string, string], first []string, _ error) {
 	if bytes.HasPrefix(file, []byte("PK\x03\x04")) {
 		return nil, nil, errors.New("the file is a workbook or a ZIP archive: save the sheet as \"CSV UTF-8\"")
 	}
@@ -22,18 +24,21 @@ func readLines(file []byte) (lines, endings []string, _ error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	for line, ending := range split {
+	number := 0
+	for line := range split {
 		// UTF-16 with no byte order mark passes for UTF-8 with a zero byte beside each letter.
-		if !utf8.ValidString(line) || len(lines) == 0 && strings.Contains(line, "\x00") {
-			return nil, nil, fmt.Errorf("line %d is not in the UTF-8 encoding: save the file again as \"CSV UTF-8\"", len(lines)+1)
+		if number++; !utf8.ValidString(line) || number == 1 && strings.Contains(line, "\x00") {
+			return nil, nil, fmt.Errorf("line %d is not in the UTF-8 encoding: save the file again as \"CSV UTF-8\"", number)
 		}
-		lines, endings = append(lines, line), append(endings, ending)
+		if len(first) <= maxTitleLines {
+			first = append(first, line)
+		}
 	}
-	return lines, endings, nil
+	return split, first, nil
 }
 
-func newReader(text string, separator rune, padded bool) *csv.Reader {
-	r := csv.NewReader(strings.NewReader(text))
+func newReader(text io.Reader, separator rune, padded bool) *csv.Reader {
+	r := csv.NewReader(text)
 	// With tabs as separators, trimming would swallow empty cells.
 	r.Comma, r.FieldsPerRecord, r.TrimLeadingSpace = separator, -1, padded && separator != '\t'
 	return r
@@ -42,13 +47,42 @@ func newReader(text string, separator rune, padded bool) *csv.Reader {
 // records reads the rows below a header, with each cell as it was written.
 type records struct {
 	header header
-	// lines and endings start below the header, as csv does.
-	lines, endings []string
-	csv            *csv.Reader
+	lines  *lineWindow
+	csv    *csv.Reader
 }
 
-func newRecords(h header, lines, endings []string) records {
-	return records{h, lines[h.line:], endings[h.line:], newReader(strings.Join(lines[h.line:], "\n"), h.separator, h.padded)}
+func newRecords(h header, nextLine func() (line, ending string, ok bool)) records {
+	for range h.line {
+		nextLine()
+	}
+	lines := &lineWindow{next: nextLine, first: 1}
+	return records{h, lines, newReader(lines, h.separator, h.padded)}
+}
+
+// lineWindow gives package csv lines that all end in a line feed, and keeps them until their row has been read.
+type lineWindow struct {
+	next func() (line, ending string, ok bool)
+	// texts and endings start with the line that csv numbers first.
+	texts, endings []string
+	first          int
+	unread         string
+}
+
+func (w *lineWindow) Read(into []byte) (int, error) {
+	if w.unread == "" {
+		line, ending, ok := w.next()
+		if !ok {
+			return 0, io.EOF
+		}
+		w.texts, w.endings, w.unread = append(w.texts, line), append(w.endings, ending), line+"\n"
+	}
+	n := copy(into, w.unread)
+	w.unread = w.unread[n:]
+	return n, nil
+}
+
+func (w *lineWindow) dropBefore(line int) {
+	w.texts, w.endings, w.first = slices.Delete(w.texts, 0, line-w.first), slices.Delete(w.endings, 0, line-w.first), line
 }
 
 // next returns a row and the line on which it starts, or io.EOF. Nothing can be read after an error.
@@ -59,19 +93,20 @@ func (r records) next() (cells []string, line int, _ error) {
 	} else if err != nil {
 		return nil, 0, err
 	}
+	line, _ = r.csv.FieldPos(0)
+	r.lines.dropBefore(line)
 	for i, cell := range cells {
 		if cell == "" {
 			continue // Its place may be past the end of its line.
 		}
-		line, column := r.csv.FieldPos(i)
-		switch quoted := strings.HasPrefix(r.lines[line-1][column-1:], `"`); {
+		at, column := r.csv.FieldPos(i)
+		switch quoted := strings.HasPrefix(r.lines.texts[at-line][column-1:], `"`); {
 		case quoted:
-			cells[i] = withEndings(cell, r.endings[line-1:])
+			cells[i] = withEndings(cell, r.lines.endings[at-line:])
 		case r.header.padded:
 			cells[i] = strings.TrimSpace(cell)
 		}
 	}
-	line, _ = r.csv.FieldPos(0)
 	return cells, r.header.line + line, nil
 }
 

@@ -13,7 +13,7 @@ import (
 	"tallybrook.example/leasekeeper/ledger"
 )
 
-func describe(f File) (text string) {
+func describe(f rowsOfFile) (text string) {
 	for _, r := range f.Rows {
 		text += fmt.Sprintf("%s %s %d %s %s|", r.Merchant.Name(), r.ID, r.Amount, r.Time.Format(time.DateTime), r.Data)
 	}
@@ -43,7 +43,7 @@ func TestEveryWayOfSavingAFileGivesTheSamePosts(t *testing.T) {
 		"no zone":                 with("2027-01-05T10:00:00Z", "2027/1/5 10:00"),
 		"a typographic minus":     with("-30", "\u221230"),
 	} {
-		if got, err := Read([]byte(file)); err != nil || describe(got) != want {
+		if got, err := readRows([]byte(file)); err != nil || describe(got) != want {
 			t.Errorf("%s: got %q, %v", name, describe(got), err)
 		}
 	}
@@ -87,7 +87,7 @@ func TestABadRowIsNamed(t *testing.T) {
 		"account,id,amount,Debit/Credit\n":                                              "debits could be posted as credits",
 		"a\x00c\x00c\x00":                                                               "line 1 is not in the UTF-8",
 	} {
-		if got, err := Read([]byte(file)); err == nil || !strings.Contains(err.Error(), want) || len(got.Rows) > 0 {
+		if got, err := readRows([]byte(file)); err == nil || !strings.Contains(err.Error(), want) || len(got.Rows) > 0 {
 			t.Errorf("%q: got %q and %v, want an error with %q", file, describe(got), err, want)
 		}
 	}
@@ -102,7 +102,7 @@ func TestStrayQuoteMarksSwallowNoRow(t *testing.T) {
 	} {
 		for _, separator := range []string{"\t", ",", ";"} {
 			file := strings.ReplaceAll(file, "|", separator)
-			if got, err := Read([]byte(file)); err == nil || !strings.HasPrefix(err.Error(), "line 2: a quote mark") {
+			if got, err := readRows([]byte(file)); err == nil || !strings.HasPrefix(err.Error(), "line 2: a quote mark") {
 				t.Errorf("%q: got %q and %v", file, describe(got), err)
 			}
 		}
@@ -118,7 +118,7 @@ func TestDataIsPostedAsItWasWritten(t *testing.T) {
 		"account, id, amount, data\neast/1, a , 1, a \n":                             "a",
 		"account,id,amount,data\neast/1,a,1,\"1 High St, Leeds,\nUK\"\n":             "1 High St, Leeds,\nUK",
 	} {
-		if got, err := Read([]byte(file)); err != nil || string(got.Rows[0].Data) != want {
+		if got, err := readRows([]byte(file)); err != nil || string(got.Rows[0].Data) != want {
 			t.Errorf("%q: got %q and %v", file, describe(got), err)
 		}
 	}
@@ -139,7 +139,7 @@ func TestExportedTextStaysTextAndImportsAsItWas(t *testing.T) {
 		if want := fmt.Sprintf("\n'=east/1,1,2027-01-05,,%s,-5,-5,EUR,%[1]s,post,\n", cell); !strings.HasSuffix(file.String(), want) {
 			t.Errorf("%q was written as %q", text, &file)
 		}
-		if back, err := Read(file.Bytes()); err != nil || back.Rows[0].ID != text || string(back.Rows[0].Data) != text || back.Rows[0].Merchant.Region != "=east" {
+		if back, err := readRows(file.Bytes()); err != nil || back.Rows[0].ID != text || string(back.Rows[0].Data) != text || back.Rows[0].Merchant.Region != "=east" {
 			t.Errorf("%q came back as %q, %v", text, describe(back), err)
 		}
 	}
@@ -168,7 +168,7 @@ func FuzzExport(f *testing.F) {
 				t.Errorf("%q gives the formula %q", text, cell)
 			}
 		}
-		if back, err := Read(file.Bytes()); err != nil || back.Rows[0].ID != text || string(back.Rows[0].Data) != text {
+		if back, err := readRows(file.Bytes()); err != nil || back.Rows[0].ID != text || string(back.Rows[0].Data) != text {
 			t.Errorf("%q came back as %q, %v", text, describe(back), err)
 		}
 	})
@@ -177,7 +177,7 @@ func FuzzExport(f *testing.F) {
 func FuzzRead(f *testing.F) {
 	f.Add([]byte("t\naccount;id;amount;time;data\neast/1;a;5;2027-01-05;\"x\n\"\n"))
 	f.Fuzz(func(t *testing.T, file []byte) {
-		got, _ := Read(file)
+		got, _ := readRows(file)
 		for _, row := range got.Rows {
 			if err := row.Check(row.Merchant); err != nil || row.Line < 2 {
 				t.Errorf("line %d was accepted: %v", row.Line, err)
@@ -188,10 +188,10 @@ func FuzzRead(f *testing.F) {
 
 func TestOtherFilesMayHaveColumnsLikeAStatements(t *testing.T) {
 	const file = "account,id,date,time,kind,amount,balance,currency,currency_code\neast/1,a,,,sale,5,5,EUR,978\n"
-	if got, err := Read([]byte(file)); err != nil || got.Rows[0].Currency != "EUR" {
+	if got, err := readRows([]byte(file)); err != nil || got.Rows[0].Currency != "EUR" {
 		t.Errorf("got %q, %v", describe(got), err)
 	}
-	if got, err := Read([]byte("account,id,amount,Currency Code\neast/1,a,5,JPY\n")); err != nil || got.Rows[0].Currency != "JPY" {
+	if got, err := readRows([]byte("account,id,amount,Currency Code\neast/1,a,5,JPY\n")); err != nil || got.Rows[0].Currency != "JPY" {
 		t.Errorf("got %q, %v", describe(got), err)
 	}
 }
