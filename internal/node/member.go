@@ -90,12 +90,16 @@ func (p *process) newMember(view *membership.View, lobby *lobby, held *marker.Ma
 	m.book = &addressBook{view: m.tracker.View, moved: map[ranges.NodeID]move{}}
 	m.transport = transport.New(p.endpoint, transport.Config{
 		Cluster: m.id.Cluster, Node: m.id.Node, Resolve: m.book.resolve, Heard: m.book.heard, Party: m.party, ProvedOld: m.provedOld, MisledBy: m.misledBy,
-		Dismissed: m.book.dismissed, TrustsDisks: m.countsUnproved, Advance: p.advance, SnapshotBytesPerSecond: p.cfg.SnapshotBytesPerSecond,
-		Driver: &m.driver, Delay: func() time.Duration { return m.store.Repairer.Delay() },
+		Dismissed: m.book.dismissed, TrustsDisks: m.needsHearsay, Advance: p.advance, SnapshotBytesPerSecond: p.cfg.SnapshotBytesPerSecond,
+		Driver: &m.driver, Delay: func() time.Duration { return m.store.Repairer.Delay() }, Shown: m.loadHearsay(),
+		Trust: transport.Trust{
+			Latest: func() ranges.ProcessID { return m.store.Lifecycle.LatestTrust() },
+			Hear:   func(start ranges.ProcessID) { m.store.Lifecycle.HearOfTrust(start) },
+		},
 	})
 	m.store, err = store.New(store.Config{
 		Node: m.id.Node, Process: m.id.Process, Copied: m.id.Copied, Excused: m.excused, Replaced: m.replaced, Failed: func(err error) { m.fail(err) },
-		Incarnation: held.Incarnation(), TrustDisk: p.cfg.TrustDisk, Synced: held.Advance, Failover: p.cfg.Failover,
+		Incarnation: held.Incarnation(), TrustDisk: p.cfg.TrustDisk, Suspects: m.transport.Suspects, Synced: held.Advance, Failover: p.cfg.Failover,
 		FS: p.cfg.FS, LogDir: p.dir.LogPath(), Engine: m.engine, Driver: &m.driver,
 		History: history.Open(p.cfg.FS, p.dir.HistoryPath(), p.cfg.Clock.Now().Mono, p.log),
 		Clock:   p.cfg.Clock, Network: network{m.transport, m}, Packets: m.packets, CPU: cpu.Read, Logger: p.log, Version: p.version,
@@ -151,7 +155,7 @@ func (m *member) run(stop context.Context) error {
 		func(ctx context.Context) { m.tracker.Run(ctx, m.log) },
 		func(ctx context.Context) { m.obeyView(ctx, stop) },
 		m.directory.Run, m.allocate, m.announce, m.heartbeat, m.saveViews, m.keepApplicants, m.reportHealth, m.keepGate, disk.tend, disk.reclaim, m.scrubber.Run,
-		m.countConflicts, m.saveMisleaders, m.barLost, m.logWaiting, m.spreadEpochs, m.examineSetAside, m.tendTransactions, m.trimHistory,
+		m.countConflicts, m.saveMisleaders, m.saveHearsay, m.barLost, m.logWaiting, m.spreadEpochs, m.examineSetAside, m.tendTransactions, m.trimHistory,
 	} {
 		work.Go(func() { duty(ctx) })
 	}

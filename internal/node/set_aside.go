@@ -40,11 +40,10 @@ func (m *member) noteSetAside() {
 
 // examination is how far the comparison of one store's copies with their ranges has come.
 type examination struct {
-	// It begins again when the digest of the known epochs changes, or a recovery gives the store's node up.
-	epochs  []byte
-	givenUp bool
+	// It begins again when the digest of the known epochs changes, a recovery gives the store's node up, or a fork becomes possible.
+	epochs           []byte
+	givenUp, mayFork bool
 
-	mayFork bool
 	// open has the copies that have not been saved, and whose ranges may yet be recovered without their writes.
 	open []*api.RangeCopy
 	// compared means that each has been compared once.
@@ -86,13 +85,11 @@ func (m *member) examine(ctx context.Context, s datadir.Store, e *examination) e
 		return err
 	}
 	was, _ := m.tracker.View().Node(s.Node)
-	mayFork, recorded := lifecycle.StoredMayFork(m.cfg.FS, s.Log)
-	// An earlier release may have set the files aside, with no record.
-	mayFork = mayFork || e.mayFork || !recorded && m.store.Lifecycle.MayFork()
+	mayFork := e.mayFork || m.store.Lifecycle.StoredMayFork(s.Log)
 	if len(spans) == 0 && !was.Lost && !mayFork {
 		return nil // With no override and no trusted disk, each range has every write that it acknowledged.
 	}
-	if !bytes.Equal(digestOf(spans), e.epochs) || was.Lost != e.givenUp {
+	if !bytes.Equal(digestOf(spans), e.epochs) || was.Lost != e.givenUp || mayFork != e.mayFork {
 		m.store.Lifecycle.Unexamined.Store(true)
 		fresh := examination{epochs: digestOf(spans), givenUp: was.Lost, mayFork: mayFork}
 		if err := m.listCopies(ctx, s, &fresh); err != nil {

@@ -196,26 +196,75 @@ func TestACopyThatIsTooOldToTraceIsNotSavedOnceAForkIsRuledOut(t *testing.T) {
 	}
 }
 
-func TestAVoterThatHasGoneForGoodLeavesAnAlarmOnlyIfAMajorityNeededIt(t *testing.T) {
-	for _, needed := range []bool{false, true} {
-		c, holder := newTrustingSite(t, version.V2, voters(5)...)
-		others := c.around(holder)
-		behind, gone, rest := others[0], others[1], others[2:]
-		if c.advance(3 * time.Second); needed {
-			c.halt(rest...)
+func TestACopyThatIsTooOldToTraceRaisesAnAlarmWhileDisksAreTrusted(t *testing.T) {
+	c, holder := newSiteIn(t, api.Space_SPACE_USER, version.V3, true)
+	c.result(holder.write("z", "early"))
+	c.advance(15 * time.Second)
+	behind, other := c.around(holder)[0], c.around(holder)[1]
+	c.halt(behind)
+	c.result(holder.write("z", "late"))
+	c.passLeases(replica.MaxLineage+1, holder, other)
+	c.halt(holder, other)
+	c.boot(behind, c.image(behind))
+	c.advance(2 * peer.WitnessWait)
+	c.must(c.offerRange(theRange, holder, behind))
+	for _, n := range c.around(behind) {
+		c.boot(n, c.image(n))
+	}
+	c.advance(5 * time.Second)
+	c.must(behind.lacksAlarm())
+}
+
+// removedWhileAway has a node of five save its copy and lose its only replica, while some other voters are down.
+func removedWhileAway(t *testing.T, count int) (c *site, removed *node, away []*node) {
+	c, holder := newTrustingSite(t, version.V2, voters(5)...)
+	removed, away = c.around(holder)[0], c.around(holder)[1:1+count]
+	c.result(holder.write("z", "early"))
+	c.advance(5 * time.Second)
+	c.halt(away...)
+	c.advance(2 * time.Second)
+	removed.Lifecycle.Forget(withoutNode(holder, removed))
+	c.advance(3 * time.Second)
+	return c, removed, away
+}
+
+// That this node never needed the voter does not show that no other majority did.
+func TestAnAlarmAwaitsEveryVoterThatMayReturn(t *testing.T) {
+	c, removed, _ := removedWhileAway(t, 1)
+	c.must(removed.lacksAlarm())
+}
+
+func TestOnlyAMajorityWithNoSuspicionSpeaksForReplacedVoters(t *testing.T) {
+	for _, test := range []struct {
+		replaced       int
+		suspect, alarm bool
+	}{{2, false, false}, {2, true, true}, {3, false, true}} {
+		c, removed, away := removedWhileAway(t, test.replaced)
+		removed.loop.Replaced = func(id ranges.NodeID) bool {
+			return slices.ContainsFunc(away, func(n *node) bool { return n.loop.Node == id })
 		}
-		c.advance(3 * time.Second)
-		c.result(c.holderAmong(holder, behind, gone).write("z", "early"))
-		c.advance(10 * time.Second)
-		c.halt(c.nodes...)
-		for _, n := range c.around(gone) {
-			c.boot(n, c.image(n))
+		removed.loop.Suspects = func(id ranges.NodeID) bool { return test.suspect && id == away[0].loop.Node }
+		if c.advance(3 * time.Second); (removed.lacksAlarm() == nil) != test.alarm {
+			t.Errorf("with %+v, the alarm is for %v", test, removed.keptFiles())
 		}
-		c.advance(5 * time.Second)
-		behind.Lifecycle.Forget(withoutNode(holder, behind))
-		if c.advance(3 * time.Second); (behind.lacksAlarm() == nil) != needed || len(behind.keptFiles())+len(behind.untracedFiles()) != 1 {
-			t.Errorf("with the voter needed %t, the alarm is for %v, and %v are quiet", needed, behind.keptFiles(), behind.untracedFiles())
-		}
+	}
+}
+
+func TestAnAlarmEndsThoughItsVotersAreNoLongerPeers(t *testing.T) {
+	c, removed, away := removedWhileAway(t, 2)
+	c.halt(removed)
+	for _, n := range away {
+		c.boot(n, c.image(n))
+	}
+	c.advance(3 * time.Second)
+	for _, n := range c.around(removed) {
+		n.Lifecycle.Forget(withoutNode(n, n))
+	}
+	c.advance(5 * time.Second)
+	c.boot(removed, c.image(removed))
+	c.advance(5 * time.Second)
+	if removed.lacksAlarm() == nil {
+		t.Errorf("the alarm is for %v", removed.keptFiles())
 	}
 }
 
@@ -256,9 +305,30 @@ func TestALastWriteIsSavedThoughItsNodeNeverSawATrustedDisk(t *testing.T) {
 	c.halt(restored, second)
 	c.boot(first, c.withLogOf(first, unflushed))
 	c.advance(time.Second)
+	first.Lifecycle.HearOfTrust(second.Lifecycle.LatestTrust()) // It comes with the directory's answer.
 	first.Lifecycle.Forget(withoutNode(second, first))
 	c.advance(time.Second)
-	known.Failure(t, "trust-given-after-the-crash", first.lacksAlarm())
+	if c.must(first.lacksAlarm()); !slices.Contains(first.keptValues("z"), "last") {
+		t.Errorf("the kept values are %v", first.keptValues("z"))
+	}
+}
+
+func TestWordOfATrustedDiskIsNewsOnlyOnce(t *testing.T) {
+	c, n := newSiteIn(t, api.Space_SPACE_USER, version.V3, false)
+	const aside = "a log that was set aside before"
+	if n.Lifecycle.StoredMayFork(aside) {
+		t.Error("files may be of a fork, though no disk was trusted")
+	}
+	for _, word := range []struct {
+		start ranges.ProcessID
+		news  bool
+	}{{7, true}, {7, false}, {6, false}, {8, true}} {
+		if n.Lifecycle.HearOfTrust(word.start); n.Lifecycle.MayFork() != word.news || !n.Lifecycle.StoredMayFork(aside) {
+			t.Errorf("after %+v a fork is possible: %t, and in older files: %t", word, n.Lifecycle.MayFork(), n.Lifecycle.StoredMayFork(aside))
+		}
+		c.advance(5 * time.Second)
+		c.boot(n, c.image(n))
+	}
 }
 
 func TestASavedCopyIsCompressed(t *testing.T) {

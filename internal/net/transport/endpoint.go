@@ -140,7 +140,7 @@ func (e *Endpoint) Close() error {
 // Stranger returns a connection to whatever node is at addr, for the Formation service.
 func (e *Endpoint) Stranger(addr string) (grpc.ClientConnInterface, error) {
 	conn, err := e.calls.Conn(addr)
-	return introduced{conn, e.asStranger()}, err
+	return introduced{conn: conn, handshake: e.asStranger()}, err
 }
 
 func (e *Endpoint) asStranger() handshake {

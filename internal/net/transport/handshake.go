@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -43,6 +44,8 @@ type handshake struct {
 	caller   health.Party
 	// dismissed means that the caller's cluster has told the node that it calls to leave.
 	dismissed bool
+	// latestTrust is the caller's Trust.Latest.
+	latestTrust ranges.ProcessID
 	// others is sent only on a connection for Raft's frames.
 	others []hearsay
 }
@@ -63,7 +66,10 @@ func (h handshake) encode(v versions) []byte {
 	}
 	buf = h.caller.Encode(wire.Append(wire.Append(wire.Append(buf, h.from), h.to), dismissed))
 	for _, said := range h.others {
-		buf = said.party.Encode(wire.Append(buf, said.node))
+		buf = said.append(buf)
+	}
+	if h.latestTrust != 0 {
+		buf = hearsay{trustBearer, health.Party{Saw: ranges.HighWater{Process: h.latestTrust}}}.append(buf)
 	}
 	return buf
 }
@@ -92,8 +98,11 @@ func decodeHandshake(opening []byte, ours versions) (handshake, error) {
 	for err == nil && r.More() {
 		var said hearsay
 		wire.Read(&r, &said.node)
-		err = said.party.Decode(&r)
-		h.others = append(h.others, said)
+		if err = said.party.Decode(&r); said.node == trustBearer {
+			h.latestTrust = said.party.Saw.Process
+		} else {
+			h.others = append(h.others, said)
+		}
 	}
 	if err != nil {
 		return handshake{}, refusal("handshake: %v", err)
@@ -108,8 +117,8 @@ func refusal(format string, args ...any) error {
 // memberCheck decides whether to take a call that only cluster members may make.
 type memberCheck func(handshake) error
 
-func (member memberCheck) guard(ctx context.Context, method string, ours versions) error {
-	if err := grpc.SetHeader(ctx, metadata.Pairs(versionsKey, string(ours.encode()))); err != nil {
+func (member memberCheck) guard(ctx context.Context, method string, ours versions, trust Trust) error {
+	if err := grpc.SetHeader(ctx, trust.addTo(metadata.Pairs(versionsKey, string(ours.encode())))); err != nil {
 		return err
 	}
 	h, err := readHandshake(ctx, ours)
@@ -131,6 +140,7 @@ func (t *Transport) checkMember(h handshake) error {
 	case h.to != t.cfg.Node:
 		return t.endpoint.former.Load().warn(h, refusal("%s is now node %d, not node %d", addr, t.cfg.Node, h.to))
 	}
+	t.cfg.Trust.hear(h.latestTrust) // The caller that is refused below may be the very disk that was trusted.
 	self := t.cfg.Party(h.from)
 	if self.Trusts(h.caller) && h.caller.Trusts(self) {
 		t.accept(h)
@@ -204,19 +214,29 @@ func (a afresh) Invoke(ctx context.Context, method string, req, reply any, opts 
 		return err
 	}
 	defer conn.Close()
-	return introduced{conn, e.asStranger()}.Invoke(ctx, method, req, reply, opts...)
+	return introduced{conn: conn, handshake: e.asStranger()}.Invoke(ctx, method, req, reply, opts...)
 }
 
 // introduced is a connection whose calls carry a handshake.
 type introduced struct {
 	conn *grpc.ClientConn
 	handshake
+	trust Trust
 }
 
 func (c introduced) Invoke(ctx context.Context, method string, req, reply any, opts ...grpc.CallOption) error {
-	return c.conn.Invoke(c.attach(ctx), method, req, reply, opts...)
+	var header metadata.MD
+	err := c.conn.Invoke(c.attach(ctx), method, req, reply, append(slices.Clip(opts), grpc.Header(&header))...)
+	if err == nil { // A refusal may be from another cluster.
+		c.trust.hearHeader(header)
+	}
+	return err
 }
 
 func (c introduced) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption) (grpc.ClientStream, error) {
-	return c.conn.NewStream(c.attach(ctx), desc, method, opts...)
+	stream, err := c.conn.NewStream(c.attach(ctx), desc, method, opts...)
+	if err != nil {
+		return nil, err
+	}
+	return &trustStream{ClientStream: stream, trust: c.trust}, nil
 }

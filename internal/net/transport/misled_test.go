@@ -68,3 +68,44 @@ func TestACallerTellsOfAThirdNodeThatWentBack(t *testing.T) {
 		}
 	}
 }
+
+// revive replaces the member's transport by that of its next process, which saw so much of node 3.
+func (m *member) revive(t *testing.T, saw ranges.HighWater, trust Trust) {
+	m.servers.Stop(0)
+	must(t, m.Close())
+	cfg := m.cfg
+	cfg.Shown, cfg.Trust, cfg.Party = m.Shown(), trust, func(of ranges.NodeID) rules.Party {
+		return rules.Party{Saw: map[ranges.NodeID]ranges.HighWater{3: saw}[of]}
+	}
+	m.Transport = New(m.endpoint, cfg)
+	m.serve()
+}
+
+func TestBothSidesOfAForkLearnOfItAfterTheyHaveRestarted(t *testing.T) {
+	for found, lost := range map[ranges.LogPosition]bool{19: true, 20: false} {
+		witness, other := pair(t)
+		witness.accept(handshake{from: 3, caller: rules.Party{History: rules.History{{Process: 2}}}})
+		other.accept(handshake{from: 3, caller: rules.Party{History: rules.History{{Process: 2}, {Process: 3, Position: found}}}})
+		witness.revive(t, ranges.HighWater{Process: 2, Position: 20}, Trust{})
+		other.revive(t, ranges.HighWater{Process: 3, Position: 30}, Trust{})
+		witness.Send(2, []byte("frame"))
+		other.Send(1, []byte("frame"))
+		witness.expect(t, []byte("frame"))
+		if other.expect(t, []byte("frame")); witness.misled.Load() != lost || other.Suspects(3) != lost {
+			t.Errorf("with a write lost %t, the witness is told: %t, and the other: %t", lost, witness.misled.Load(), other.Suspects(3))
+		}
+	}
+}
+
+func TestANodeIsSuspectedIfItsHistoryNoLongerReachesWhatWasSeen(t *testing.T) {
+	witness, _ := pair(t)
+	witness.revive(t, ranges.HighWater{Process: 1, Position: 20}, Trust{})
+	for history := (rules.History{{Process: 1}}); history[0].Process == 1; {
+		next := history.Latest() + 1
+		history = history.With(rules.Start{Process: next, Position: 20 + ranges.LogPosition(next)})
+		must(t, witness.checkMember(handshake{cluster: "c", from: 3, to: 1, caller: rules.Party{History: history}}))
+		if witness.Suspects(3) != (history[0].Process != 1) {
+			t.Fatalf("at start %d it is suspected: %t", next, witness.Suspects(3))
+		}
+	}
+}

@@ -26,9 +26,13 @@ type Config struct {
 	// Heard is told the address of each member that sends frames, about every
 	// HeardEvery while it does. It must not block.
 	Heard func(node ranges.NodeID, addr string)
-	// TrustsDisks, if set, reports whether a disk counts with no proof that it is current. Only then can
-	// an old one mislead a majority, so only then do handshakes pass on what third nodes have shown.
+	// TrustsDisks, if set, reports whether a disk may have counted with no proof that it was current. Only then can
+	// an old one have misled a majority, so only then do handshakes pass on what third nodes have shown.
 	TrustsDisks func() bool
+	// Shown is what Transport.Shown returned in the node's last process.
+	Shown []Shown
+	// Trust is passed on in both directions, before anything else that a call carries.
+	Trust Trust
 	// Dismissed, if set, reports whether the cluster has told a node to leave. Calls to it
 	// say so, since its address may since have gone to a node of another cluster.
 	Dismissed func(ranges.NodeID) bool
@@ -71,6 +75,8 @@ type Transport struct {
 	outgoing, incoming, urgent *pacer
 	// misledBy has the IDs of the peers that are said to have misled this node.
 	misledBy sync.Map
+	// suspects has those for which Suspects is true.
+	suspects sync.Map
 	// histories has, by ID, the latest that each member has shown in a call that was accepted.
 	histories sync.Map
 
@@ -89,6 +95,9 @@ func New(e *Endpoint, cfg Config) *Transport {
 		snapshots: rpc.NewPeerPool(e.opts.DialNodes, e.dialer(callLane)),
 		outgoing:  newPacer(cfg.SnapshotBytesPerSecond, cfg.Delay), incoming: newPacer(0, cfg.Delay), urgent: newPacer(0, cfg.Delay),
 		senders: map[destination]*frameSender{},
+	}
+	for _, s := range cfg.Shown {
+		t.histories.Store(s.Node, s.History)
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t
@@ -125,19 +134,19 @@ func (t *Transport) reach(to ranges.NodeID, connect func(addr string) (*grpc.Cli
 		return introduced{}, err
 	}
 	conn, err := connect(addr)
-	return introduced{conn, t.handshake(to)}, err
+	return introduced{conn, t.handshake(to), t.cfg.Trust}, err
 }
 
 // ConnAt is Conn for a node that has been found at addr.
 func (t *Transport) ConnAt(to ranges.NodeID, addr string) (grpc.ClientConnInterface, error) {
 	conn, err := t.endpoint.calls.Conn(addr)
-	return introduced{conn, t.handshake(to)}, err
+	return introduced{conn, t.handshake(to), t.cfg.Trust}, err
 }
 
 func (t *Transport) handshake(to ranges.NodeID) handshake {
 	return handshake{
 		addr: t.endpoint.opts.Advertise, stage: t.endpoint.opts.Version.Stage(),
-		cluster: t.cfg.Cluster, from: t.cfg.Node, to: to, caller: t.cfg.Party(to),
+		cluster: t.cfg.Cluster, from: t.cfg.Node, to: to, caller: t.cfg.Party(to), latestTrust: t.cfg.Trust.latest(),
 		dismissed: t.cfg.Dismissed != nil && t.cfg.Dismissed(to),
 	}
 }

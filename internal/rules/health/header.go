@@ -12,8 +12,8 @@ import (
 type Flags uint8
 
 const (
-	// Sharing means that the sender has a range with a replica on the receiver,
-	// and so wants frames back.
+	// Sharing means that the sender wants frames back, as it does while it has
+	// a range with a replica on the receiver.
 	Sharing Flags = 1 << iota
 	// Willing means that the sender would take more leases.
 	Willing

@@ -31,6 +31,14 @@ func (h History) With(s Start) History {
 	return append(slices.Clone(h[max(0, len(h)+1-maxStarts):]), s)
 }
 
+// Latest returns the process of the last start, or zero.
+func (h History) Latest() ranges.ProcessID {
+	if len(h) == 0 {
+		return 0
+	}
+	return h[len(h)-1].Process
+}
+
 // covers reports whether the directory has every write that w saw, and whether w
 // saw one of the directory's own processes.
 func (h History) covers(w ranges.HighWater) (covered, own bool) {
@@ -57,6 +65,12 @@ type Party struct {
 func (p Party) Trusts(other Party) bool {
 	covered, _ := other.History.covers(p.Saw)
 	return covered
+}
+
+// CannotJudge reports whether other has started so often since p saw it that its history no longer reaches that far.
+// It may have lost those writes, and since have written as many.
+func (p Party) CannotJudge(other Party) bool {
+	return len(other.History) >= maxStarts && p.Saw.Process != 0 && p.Saw.Process < other.History[0].Process
 }
 
 // ProvesOld reports whether other must stop being its node. A process that other

@@ -63,6 +63,8 @@ func (s *Service) reasonToKeep(m *state.Remnant, next successor) Reason {
 		return ""
 	case !s.mayFork(&m.State):
 		return "" // There is only one history.
+	case descent == replica.TooOld:
+		return OfAForgottenLease
 	}
 	return OfAnUntracedHistory
 }

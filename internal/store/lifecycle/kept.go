@@ -23,6 +23,7 @@ type Reason string
 const (
 	OfAnotherHistory    Reason = "a range has two histories: acknowledged writes may be in the file alone"
 	OfAnOlderEpoch      Reason = "a copy has writes or keys that its range was recovered without: acknowledged writes may be in the file alone"
+	OfAForgottenLease   Reason = "a copy has missed too many leases to be compared with its range: if a trusted disk was restored, acknowledged writes may be in the file alone"
 	OfAnUntracedHistory Reason = "a copy cannot be compared with the range that replaces it: if a trusted disk was restored, acknowledged writes may be in the file alone"
 )
 

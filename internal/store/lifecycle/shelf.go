@@ -30,8 +30,6 @@ const (
 	// TailsSuffix ends the name of a file of writes from the ends of logs.
 	TailsSuffix = ".jsonl"
 	awaitsMark  = ".awaits"
-	// butMark comes before the awaited nodes of which one may be missing.
-	butMark = ".but"
 )
 
 // Shelf says where a file is saved. The zero Shelf is ConflictsName, for good.
@@ -63,44 +61,52 @@ type listing struct {
 //
 // That is nearly always a copy that is only behind, or a write that was never acknowledged. It is of a second
 // history only if one of its voters has lost writes, and the others that had those refuse such a node for ever.
-// So the alarm lasts until its voters run together. It need not wait for one that is cleared, which may have
-// gone for good, provided that the rest are more than a bare majority and so include some such witness.
+// So the alarm lasts until its voters run together.
 func (s *Service) shelfOfUntraced(desc *ranges.Descriptor) Shelf {
-	var voters, cleared []ranges.NodeID
+	var voters []ranges.NodeID
 	for _, member := range desc.Replicas {
 		if member.Votes() {
 			voters = append(voters, member.Node)
 		}
 	}
+	if slices.ContainsFunc(voters, s.suspects) {
+		return Shelf{} // The suspicion may not outlast this process.
+	}
 	slices.Sort(voters)
-	for _, node := range voters {
-		if slices.Contains(s.trust.cleared, node) && !slices.Contains(s.forks.oldDisks, node) {
-			cleared = append(cleared, node)
-		}
-	}
 	awaits := listOf(voters)
-	if bare := len(voters)/2 + 1; len(cleared) > 0 && len(voters)-1 > bare {
-		awaits += butMark + listOf(cleared)
-	}
-	if _, met := s.awaitedRun(awaits); met || len(cleared) == len(voters)-1 && slices.Contains(voters, s.loop.Node) && desc.Majority(s.isPresent) {
+	if _, met := s.awaitedRun(awaits); met {
 		return Shelf{Quiet: true}
 	}
 	return Shelf{awaits: awaits}
 }
 
-// awaitedRun is runTogether for a Shelf's nodes. One that has been replaced will never run again, so the others
-// speak for it: any that met it as an old disk says so.
+// awaitedRun is runTogether for a Shelf's nodes. One that has been replaced will never run again, so the
+// others speak for it if they are a majority. They then include a node of each history that it could have
+// joined, and those two compare what they saw of it when they meet.
 func (s *Service) awaitedRun(awaits string) (seem, met bool) {
-	all, but, _ := strings.Cut(awaits, butMark)
-	nodes := slices.DeleteFunc(awaited(all), func(node ranges.NodeID) bool {
-		return s.loop.Replaced != nil && s.loop.Replaced(node) && !slices.Contains(s.forks.oldDisks, node)
-	})
-	for _, spared := range awaited(but) {
-		if _, present := s.present[spared]; spared != 0 && !present && slices.Contains(nodes, spared) && !slices.Contains(s.forks.oldDisks, spared) {
-			return s.runTogether(slices.DeleteFunc(nodes, func(node ranges.NodeID) bool { return node == spared }))
+	voters := awaited(awaits)
+	left := slices.DeleteFunc(slices.Clone(voters), s.soundlyReplaced)
+	if 2*len(left) <= len(voters) || slices.ContainsFunc(voters, s.suspects) {
+		return false, false
+	}
+	return s.runTogether(left)
+}
+
+func (s *Service) suspects(node ranges.NodeID) bool {
+	return s.loop.Suspects != nil && s.loop.Suspects(node)
+}
+
+func (s *Service) soundlyReplaced(node ranges.NodeID) bool {
+	return s.loop.Replaced != nil && s.loop.Replaced(node) && !slices.Contains(s.forks.oldDisks, node)
+}
+
+// callAwaited asks a Shelf's nodes for frames, since they may no longer share a range with this one.
+func (s *Service) callAwaited(awaits string) {
+	for _, node := range slices.DeleteFunc(awaited(awaits), s.soundlyReplaced) {
+		if node != 0 && node != s.loop.Node && s.peers.HighWater(node) != ranges.Barred {
+			s.peers.Call(node)
 		}
 	}
-	return s.runTogether(nodes)
 }
 
 func listOf(nodes []ranges.NodeID) string {
@@ -143,6 +149,7 @@ func (s *Service) quieten() {
 	}
 	var names []string
 	for awaits, some := range listed.awaiting {
+		s.callAwaited(awaits)
 		if _, met := s.awaitedRun(awaits); met {
 			names = append(names, some...)
 		}

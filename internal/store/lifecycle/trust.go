@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,7 @@ const (
 	// trustName is the file that says whether the replicas may be of a second history. It is in
 	// the log's directory, so that it stays with them when they are set aside.
 	trustName = "trust"
-	// These are its contents, and any other counts as trustOpen. The list of cleared peers follows that.
+	// These are its first line, and any other counts as trustOpen. The second is trust.heeded.
 	trustOpen, trustSettled = "open\n", "settled\n"
 	// settleAfter is ample for peers that are all running to meet, and so to refuse an old disk among them.
 	settleAfter = 3 * peer.WitnessWait
@@ -36,29 +37,73 @@ const (
 //
 // It settles once no disk is trusted and all the node's peers run together. A disk that has lost an
 // acknowledged write cannot be among them, since the others that had that write refuse it.
+//
+// A node may have been down for all the time that a disk was trusted. So every node passes on the
+// latest start of such a disk that it knows of, and trust also opens when that is news.
 type trust struct {
-	// open is for any goroutine. The loop owns the rest.
-	open atomic.Bool
-	// stored is what the file has, or "" if there is none.
-	stored string
+	// These three are for any goroutine, and the loop owns the rest. latest is what
+	// LatestTrust returns, and heeded is as much of it as open has taken into account.
+	open           atomic.Bool
+	latest, heeded atomic.Uint64
+	// stored is what the file has, or zero if there is none.
+	stored trustRecord
 	saving bool
 	saveAt clock.Mono
 	// missedAt is when some peer was last silent, or some copy had no replica.
 	missedAt clock.Mono
-	// cleared has the peers that no range here has needed for its majority, since all last ran together. Each
-	// history of a fork needs the restored disk, so that is none of these, unless several were restored.
-	cleared []ranges.NodeID
-	lookAt  clock.Mono
+}
+
+// trustRecord is the content of trustName.
+type trustRecord struct {
+	open   bool
+	heeded uint64
+}
+
+func readTrust(files vfs.FS, logDir string) (_ trustRecord, recorded bool) {
+	data, err := disk.ReadFile(files, files.PathJoin(logDir, trustName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return trustRecord{}, false
+	}
+	record := trustRecord{open: !strings.HasPrefix(string(data), trustSettled)}
+	_, second, _ := strings.Cut(string(data), "\n")
+	if heeded, err := strconv.ParseUint(second, 10, 64); err == nil {
+		record.heeded = heeded
+	}
+	return record, true
+}
+
+func (s *Service) writeTrust(record trustRecord) error {
+	first := trustSettled
+	if record.open {
+		first = trustOpen
+	}
+	return disk.WriteFile(s.loop.FS, s.loop.FS.PathJoin(s.loop.LogDir, trustName), strconv.AppendUint([]byte(first), record.heeded, 10))
 }
 
 // MayFork reports whether any of the node's ranges can have two histories. It is safe from any goroutine.
-func (s *Service) MayFork() bool { return s.trust.open.Load() }
+func (s *Service) MayFork() bool {
+	t := &s.trust
+	// tendTrust sets open before heeded, so they are read in the other order.
+	return t.heeded.Load() < t.latest.Load() || t.open.Load()
+}
 
-// StoredMayFork is MayFork for the replicas of a log that is not open. recorded is false if it has no trustName.
-func StoredMayFork(files vfs.FS, logDir string) (may, recorded bool) {
-	data, err := disk.ReadFile(files, files.PathJoin(logDir, trustName))
-	recorded = !errors.Is(err, fs.ErrNotExist)
-	return recorded && string(data) != trustSettled, recorded
+// LatestTrust identifies the last start of any node with its disk trusted, as far as this
+// one knows. It is zero if there has been none. It is safe from any goroutine.
+func (s *Service) LatestTrust() ranges.ProcessID { return ranges.ProcessID(s.trust.latest.Load()) }
+
+// HearOfTrust takes another node's LatestTrust, which must come before anything else
+// that it says. It is safe from any goroutine, and has taken effect when it returns.
+func (s *Service) HearOfTrust(start ranges.ProcessID) {
+	for known := s.LatestTrust(); known < start; known = s.LatestTrust() {
+		s.trust.latest.CompareAndSwap(uint64(known), uint64(start))
+	}
+}
+
+// StoredMayFork is MayFork for the replicas of a log that has been set aside. It waits for the disk.
+func (s *Service) StoredMayFork(logDir string) bool {
+	record, recorded := readTrust(s.loop.FS, logDir)
+	// An earlier release may have set the files aside, with no record.
+	return record.open || record.heeded < s.trust.latest.Load() || !recorded && s.MayFork()
 }
 
 // mayFork is MayFork for one copy.
@@ -69,51 +114,47 @@ func (s *Service) someDiskIsTrusted() bool {
 		slices.ContainsFunc(s.peers.Links, func(l *peer.Link) bool { return l.Claim.Trusted })
 }
 
-func (s *Service) trustPath() string { return s.loop.FS.PathJoin(s.loop.LogDir, trustName) }
-
 // loadTrust also saves it, so that the file is there before the node acknowledges anything.
 func (s *Service) loadTrust(found *Stored) {
 	t := &s.trust
-	may, recorded := StoredMayFork(s.loop.FS, s.loop.LogDir)
-	switch {
-	case may:
-		data, _ := disk.ReadFile(s.loop.FS, s.trustPath()) // With no list, no peer is cleared.
-		t.stored = trustOpen
-		if list, found := strings.CutPrefix(string(data), trustOpen); found && list != "" {
-			t.stored, t.cleared = string(data), awaited(list)
-		}
-	case recorded:
-		t.stored = trustSettled
-	default:
-		// Release 0.3 kept lineages only while disks were trusted, and 0.2 named no incarnations.
-		may = len(found.notes.Lineages) > 0 ||
-			slices.ContainsFunc(found.states, func(st replica.State) bool { return st.Roll.TrustsAny(st.Desc) })
+	stored, recorded := readTrust(s.loop.FS, s.loop.LogDir)
+	// Release 0.3 kept lineages only while disks were trusted, and 0.2 named no incarnations.
+	inherited := !recorded && (len(found.notes.Lineages) > 0 ||
+		slices.ContainsFunc(found.states, func(st replica.State) bool { return st.Roll.TrustsAny(st.Desc) }))
+	wanted := trustRecord{stored.open || inherited || s.someDiskIsTrusted(), stored.heeded}
+	if s.loop.TrustDisk {
+		wanted.heeded = max(wanted.heeded+1, uint64(s.loop.Process))
 	}
-	t.missedAt = s.loop.Clock.Now().Mono
-	t.open.Store(may || s.someDiskIsTrusted())
+	t.stored, t.missedAt = stored, s.loop.Clock.Now().Mono
+	t.open.Store(wanted.open)
+	t.heeded.Store(wanted.heeded)
+	t.latest.Store(wanted.heeded)
 	// tendTrust reports a failure, and tries again.
-	if s.MayFork() && !strings.HasPrefix(t.stored, trustOpen) && disk.WriteFile(s.loop.FS, s.trustPath(), []byte(trustOpen)) == nil {
-		t.stored = trustOpen
+	if wanted != stored && s.writeTrust(wanted) == nil {
+		t.stored = wanted
 	}
 }
 
 func (s *Service) tendTrust() {
 	t, now := &s.trust, s.loop.Now.Mono
-	if len(s.Leftovers.Remnants)+len(s.saver.queue) > 0 || slices.ContainsFunc(s.peers.Links, func(l *peer.Link) bool { return l.Shared > 0 && !heard(l) }) {
+	for _, l := range s.peers.Links {
+		if l.Claim.Trusted {
+			s.HearOfTrust(l.Latest.Process) // Release 0.3 says no more than this.
+		}
+	}
+	latest := t.latest.Load()
+	news := t.heeded.Load() < latest
+	if news || len(s.Leftovers.Remnants)+len(s.saver.queue) > 0 || slices.ContainsFunc(s.peers.Links, func(l *peer.Link) bool { return l.Shared > 0 && !heard(l) }) {
 		t.missedAt = now
 	}
-	t.open.Store(s.someDiskIsTrusted() || s.MayFork() && now.Sub(t.missedAt) < settleAfter)
-	wanted := trustSettled
-	if s.MayFork() {
-		wanted = trustOpen + listOf(t.cleared)
-	} else {
-		t.cleared = nil
-	}
-	if wanted == t.stored || wanted == trustSettled && t.stored == "" || t.saving || now < t.saveAt {
+	wanted := trustRecord{news || s.someDiskIsTrusted() || t.open.Load() && now.Sub(t.missedAt) < settleAfter, latest}
+	t.open.Store(wanted.open)
+	t.heeded.Store(latest)
+	if wanted == t.stored || t.saving || now < t.saveAt {
 		return
 	}
 	t.saving = true
-	s.attempt(func() error { return disk.WriteFile(s.loop.FS, s.trustPath(), []byte(wanted)) }, func(err error) {
+	s.attempt(func() error { return s.writeTrust(wanted) }, func(err error) {
 		if t.saving = false; err == nil {
 			t.stored = wanted
 			return

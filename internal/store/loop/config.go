@@ -82,6 +82,8 @@ type Config struct {
 	Excused func(ranges.NodeID) bool
 	// Replaced, if set, names the peers whose places new nodes have taken, with no recovery. It must not block.
 	Replaced func(ranges.NodeID) bool
+	// Suspects, if set, names the peers that may have lost writes, although this node has no proof. It must not block.
+	Suspects func(ranges.NodeID) bool
 	// Synced, if set, is told the log's position after each sync, by a worker, before anything in it is acknowledged.
 	Synced func(ranges.LogPosition)
 	// Failover, if set, is told that a peer which serves requests may be about to be replaced. It must not block.

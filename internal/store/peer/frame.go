@@ -129,7 +129,7 @@ func (s *Set) sendFrame(l *Link) {
 		Strain: s.Hooks.Strain(), Work: s.workToReport(l),
 	}
 	l.Echo(&h)
-	if l.Shared > 0 {
+	if l.Shared > 0 || s.loop.Now.Mono < l.calledUntil {
 		h.Flags |= health.Sharing
 	}
 	if s.Self.willing {
