@@ -1,7 +1,6 @@
 package store
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -339,7 +338,6 @@ func TestASavedCopyIsCompressed(t *testing.T) {
 	c.await("a copy", func() bool { return len(holder.keptFiles()) > 0 })
 	info, err := holder.loop.FS.Stat(holder.keptFiles()[0])
 	if c.must(err); info.Size() > size/2 {
-		err = fmt.Errorf("the copy takes %d bytes", info.Size())
+		t.Errorf("the copy takes %d bytes", info.Size())
 	}
-	known.Failure(t, "untraced-copies-fill-the-disk", err)
 }

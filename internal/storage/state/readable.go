@@ -1,7 +1,10 @@
 package state
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
+	"compress/gzip"
 	"io"
 
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -10,12 +13,19 @@ import (
 // WriteReadable writes every key of the snapshot that can be read, for ReadSnapshot, and returns
 // the damaged spans that it stepped over. It is for a copy that may be the only one of some keys,
 // where WriteTo would refuse the whole range for one bad block. It writes no request IDs.
+//
+// The output is in gzip, since a node may have to save all that its tables hold compressed.
 func (s *Snapshot) WriteReadable(to io.Writer) (damaged []keys.Span, _ error) {
+	buffered := bufio.NewWriterSize(to, chunkBytes) // The compressor writes a few hundred bytes at a time.
+	packed, err := gzip.NewWriterLevel(buffered, gzip.BestSpeed)
+	if err != nil {
+		return nil, err
+	}
 	data := dataExtent(extent{}, s.State.Desc.Space, s.State.Desc.Span)
 	chunks := newChunkWriter(s.encode(nil))
 	add := func(key, value []byte) error {
 		chunks.addRecord(key, value)
-		_, err := chunks.spooled.WriteTo(to)
+		_, err := chunks.spooled.WriteTo(packed)
 		return err
 	}
 	for from := data.lo; bytes.Compare(from, data.hi) < 0; {
@@ -39,8 +49,8 @@ func (s *Snapshot) WriteReadable(to io.Writer) (damaged []keys.Span, _ error) {
 		from = p.Next
 	}
 	chunks.finish()
-	_, err := chunks.spooled.WriteTo(to)
-	return damaged, err
+	_, err = chunks.spooled.WriteTo(packed)
+	return damaged, cmp.Or(err, packed.Close(), buffered.Flush())
 }
 
 // pieceOrDamage is Piece, except that at a damaged key it returns a piece with no records that reaches past the damage.

@@ -74,3 +74,21 @@ func TestSavingACopyStepsOverABadBlockThatNothingHasReadYet(t *testing.T) {
 		}
 	}
 }
+
+func TestACopyThatAnEarlierReleaseSavedUncompressedIsRead(t *testing.T) {
+	source := newCopy(t, small)
+	want, _ := source.readable(*source.st)
+	snap := source.Snapshot(*source.st, 0)
+	defer snap.Close()
+	var file bytes.Buffer
+	_, err := snap.WriteTo(&file)
+	must(t, err)
+	var got []string
+	_, err = ReadSnapshot(&file, func(kv *api.KeyValue) error {
+		got = append(got, string(kv.Key))
+		return nil
+	})
+	if must(t, err); !slices.Equal(got, want) {
+		t.Errorf("the file has %d keys, want %d", len(got), len(want))
+	}
+}

@@ -1,7 +1,9 @@
 package state
 
 import (
+	"bufio"
 	"bytes"
+	"compress/gzip"
 	"fmt"
 	"io"
 	"time"
@@ -113,6 +115,10 @@ func afterIDs(x extent, now clock.Wall) clock.Wall {
 // has been verified. What visit is shown lasts until it returns.
 func ReadSnapshot(from io.Reader, visit func(*api.KeyValue) error) (Header, error) {
 	var header Header
+	from, err := unpacked(from)
+	if err != nil {
+		return header, err
+	}
 	chunks := chunkReader{from: from}
 	body, err := chunks.next()
 	if err == nil {
@@ -125,6 +131,18 @@ func ReadSnapshot(from io.Reader, visit func(*api.KeyValue) error) (Header, erro
 		err = eachKey(body, visit)
 	}
 	return header, err
+}
+
+// gzipMagic cannot begin a chunk, whose length would then be far above maxChunkBytes.
+const gzipMagic = "\x1f\x8b"
+
+// unpacked also takes the files of releases before 0.4, which are not compressed.
+func unpacked(file io.Reader) (io.Reader, error) {
+	buffered := bufio.NewReader(file)
+	if first, err := buffered.Peek(len(gzipMagic)); string(first) != gzipMagic {
+		return buffered, err
+	}
+	return gzip.NewReader(buffered)
 }
 
 // eachKey shows visit the users' keys among some records.
