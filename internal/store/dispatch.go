@@ -27,6 +27,9 @@ func (s *Store) dispatch(m *consensus.Message, from *peer.Link) {
 		s.receiveOutOfBand(m, from)
 		return
 	}
+	if m.Kind == consensus.PreVote || m.Kind == consensus.Vote {
+		s.Lifecycle.TellHighestEpoch(m, from)
+	}
 	r := s.Replicas.Get(m.Range)
 	if r == nil {
 		// The split that makes it may have committed earlier in this very frame.
@@ -71,6 +74,8 @@ func (s *Store) receiveOutOfBand(m *consensus.Message, from *peer.Link) {
 		s.Lifecycle.HearRemoved(a)
 	case peer.EpochTopic:
 		s.Lifecycle.HearEpoch(a)
+	case peer.HighestEpochTopic:
+		s.Lifecycle.HearHighestEpoch(a)
 	default:
 		s.Repairer.HearOutOfBand(about, a, r)
 	}

@@ -11,6 +11,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/store/lifecycle"
 	"tallybrook.example/leasekeeper/internal/testkit/known"
@@ -56,17 +57,46 @@ func TestTheOriginalsOfMovedNodesAreNoMajority(t *testing.T) {
 	known.Failure(t, "originals-still-count", bug)
 }
 
-func TestANewEpochPassesOneThatOnlyTheFollowersKnow(t *testing.T) {
+// confirmBehind confirms a range of three, of which one node is down and one has rebooted. The given node has heard
+// of an epoch that is ahead of the clock. It returns an error unless the range's new epoch passes that.
+func confirmBehind(t *testing.T, knower func(voter, down *node) *node) error {
+	c, down := newSiteIn(t, api.Space_SPACE_USER, version.Latest, false)
+	leader, voter := c.around(down)[0], c.around(down)[1]
+	c.halt(voter)
+	c.result(down.write("a", "keeps the voter from winning"))
+	c.halt(down)
+	voter.loop.Incarnation = proof.NewIncarnation(1<<20, false)
+	c.boot(voter, c.image(voter))
+	c.advance(3 * time.Second)
+	other := ranges.NextRecoveryEpoch(c.now.Wall.Time().Add(time.Hour), 0)
+	knower(voter, down).Lifecycle.LearnEpoch(lifecycle.EpochOfKey(api.Space_SPACE_SYSTEM, []byte("k"), other))
+	voter.Peers.Confirm()
+	c.advance(10 * time.Second)
+	got := leader.Replicas.Get(theRange).State.Desc.RecoveryEpoch()
+	if got == 0 {
+		t.Fatal("no epoch began")
+	}
+	if got <= other {
+		return fmt.Errorf("epoch %d is followed by %d", other, got)
+	}
+	return nil
+}
+
+func TestANewEpochPassesOneThatOnlyAVoterKnows(t *testing.T) {
+	if err := confirmBehind(t, func(voter, _ *node) *node { return voter }); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestANewEpochPassesOneThatOnlySilentNodesKnow(t *testing.T) {
+	known.Failure(t, "confirm-with-a-lower-epoch", confirmBehind(t, func(_, down *node) *node { return down }))
+}
+
+func TestAChoicePassesTheEpochThatItIsToldOf(t *testing.T) {
 	c, holder := newSite(t, voters(3)...)
 	other := ranges.NextRecoveryEpoch(c.now.Wall.Time().Add(time.Hour), 0)
-	for _, n := range c.around(holder) {
-		n.Lifecycle.LearnEpoch(lifecycle.EpochOfKey(api.Space_SPACE_SYSTEM, []byte("k"), other))
+	holder.Lifecycle.PassEpoch(other)
+	if got := c.choose(holder).RecoveryEpoch(); got <= other {
+		t.Errorf("epoch %d is followed by %d", other, got)
 	}
-	var bug error
-	if got := c.choose(holder).RecoveryEpoch(); got == 0 {
-		t.Fatal("no epoch began")
-	} else if got <= other {
-		bug = fmt.Errorf("epoch %d is followed by %d", other, got)
-	}
-	known.Failure(t, "confirm-with-a-lower-epoch", bug)
 }

@@ -69,6 +69,8 @@ const (
 	SuppliedEntries
 	// FinalizingClaims counts a voter that has no name only if its incarnation took part in finalizing.
 	FinalizingClaims
+	// EpochsWithVotes has a voter tell a candidate the highest recovery epoch that it knows of.
+	EpochsWithVotes
 	// WritesInOrder logs every write of a Txn of etcd's in its order, where a feed of 0.3 expects each key once.
 	WritesInOrder
 )
@@ -92,6 +94,7 @@ var features = [...]struct {
 	SplitsAmongBracedIDs:  {"splitting among archived IDs that have a brace", V3},
 	SuppliedEntries:       {"fetching entries without a leader", V4},
 	FinalizingClaims:      {"doubting voters that have no name", V4},
+	EpochsWithVotes:       {"telling candidates of recovery epochs", V4},
 	WritesInOrder:         {"logging writes in their order", V4},
 }
 

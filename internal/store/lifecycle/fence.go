@@ -314,8 +314,5 @@ func readEpoch(r *wire.Reader) (e ranges.EpochSpan) {
 	return e
 }
 
-// HighestEpoch returns the highest that is known for any key.
-func (s *Service) HighestEpoch() ranges.RecoveryEpoch { return s.Fences.highest }
-
 // KnownEpochs lists the keys that are known to be in a recovery epoch.
 func (s *Service) KnownEpochs() []ranges.EpochSpan { return s.Fences.Known.All() }

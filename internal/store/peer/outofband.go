@@ -30,6 +30,8 @@ const (
 	AgreedTopic
 	// EpochTopic tells the receiver's node that some keys are in a higher recovery epoch than its replica's.
 	EpochTopic Topic = 16
+	// HighestEpochTopic gives a candidate the highest recovery epoch that a voter knows of, for any key.
+	HighestEpochTopic Topic = 17
 )
 
 // AskLoanTopic asks for records that an entry of format 1 needs, and LoanTopic answers. Release 0.2 counts
