@@ -57,22 +57,20 @@ func TestTheOriginalsOfMovedNodesAreNoMajority(t *testing.T) {
 	known.Failure(t, "originals-still-count", bug)
 }
 
-// confirmBehind confirms a range of three, of which one node is down and one has rebooted. The given node has heard
-// of an epoch that is ahead of the clock. It returns an error unless the range's new epoch passes that.
-func confirmBehind(t *testing.T, knower func(voter, down *node) *node) error {
+// confirmBehind confirms a range of three, whose second node has rebooted and whose third is down. The one at index knower has
+// heard of an epoch that is ahead of the clock. It returns an error unless the range's new epoch passes that.
+func confirmBehind(t *testing.T, knower int) error {
 	c, down := newSiteIn(t, api.Space_SPACE_USER, version.Latest, false)
-	leader, voter := c.around(down)[0], c.around(down)[1]
-	c.halt(voter)
-	c.result(down.write("a", "keeps the voter from winning"))
+	steady, rebooted := c.around(down)[0], c.around(down)[1]
 	c.halt(down)
-	voter.loop.Incarnation = proof.NewIncarnation(1<<20, false)
-	c.boot(voter, c.image(voter))
+	rebooted.loop.Incarnation = proof.NewIncarnation(1<<20, false)
+	c.boot(rebooted, c.image(rebooted))
 	c.advance(3 * time.Second)
 	other := ranges.NextRecoveryEpoch(c.now.Wall.Time().Add(time.Hour), 0)
-	knower(voter, down).Lifecycle.LearnEpoch(lifecycle.EpochOfKey(api.Space_SPACE_SYSTEM, []byte("k"), other))
-	voter.Peers.Confirm()
+	[]*node{steady, rebooted, down}[knower].Lifecycle.LearnEpoch(lifecycle.EpochOfKey(api.Space_SPACE_SYSTEM, []byte("k"), other))
+	rebooted.Peers.Confirm()
 	c.advance(10 * time.Second)
-	got := leader.Replicas.Get(theRange).State.Desc.RecoveryEpoch()
+	got := steady.Replicas.Get(theRange).State.Desc.RecoveryEpoch()
 	if got == 0 {
 		t.Fatal("no epoch began")
 	}
@@ -83,13 +81,15 @@ func confirmBehind(t *testing.T, knower func(voter, down *node) *node) error {
 }
 
 func TestANewEpochPassesOneThatOnlyAVoterKnows(t *testing.T) {
-	if err := confirmBehind(t, func(voter, _ *node) *node { return voter }); err != nil {
-		t.Error(err)
+	for knower := range 2 { // Either may lead.
+		if err := confirmBehind(t, knower); err != nil {
+			t.Error(err)
+		}
 	}
 }
 
 func TestANewEpochPassesOneThatOnlySilentNodesKnow(t *testing.T) {
-	known.Failure(t, "confirm-with-a-lower-epoch", confirmBehind(t, func(_, down *node) *node { return down }))
+	known.Failure(t, "confirm-with-a-lower-epoch", confirmBehind(t, 2))
 }
 
 func TestAChoicePassesTheEpochThatItIsToldOf(t *testing.T) {
