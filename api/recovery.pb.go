@@ -1001,7 +1001,9 @@ type ChooseRequest struct {
 	// The range as the chosen history has it. The node stops its replicas of any other.
 	Range *Range `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
 	// The node holds that range's lease, and is to start a recovery epoch.
-	Holder        bool `protobuf:"varint,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	Holder bool `protobuf:"varint,3,opt,name=holder,proto3" json:"holder,omitempty"`
+	// The highest recovery epoch that any node has reported, which the new one must pass.
+	HighestEpoch  uint64 `protobuf:"varint,4,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1055,6 +1057,13 @@ func (x *ChooseRequest) GetHolder() bool {
 		return x.Holder
 	}
 	return false
+}
+
+func (x *ChooseRequest) GetHighestEpoch() uint64 {
+	if x != nil {
+		return x.HighestEpoch
+	}
+	return 0
 }
 
 type SettleRequest struct {
@@ -1224,12 +1233,13 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\x06source\x18\x02 \x01(\v2\x19.leasekeeper.v1.RangeCopyR\x06source\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x12$\n" +
-	"\x0emark_lost_keys\x187 \x01(\bR\fmarkLostKeys\"s\n" +
+	"\x0emark_lost_keys\x187 \x01(\bR\fmarkLostKeys\"\x98\x01\n" +
 	"\rChooseRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12+\n" +
 	"\x05range\x18\x02 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x12\x16\n" +
-	"\x06holder\x18\x03 \x01(\bR\x06holder\"q\n" +
+	"\x06holder\x18\x03 \x01(\bR\x06holder\x12#\n" +
+	"\rhighest_epoch\x18\x04 \x01(\x04R\fhighestEpoch\"q\n" +
 	"\rSettleRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +

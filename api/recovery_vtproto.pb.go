@@ -1046,6 +1046,11 @@ func (m *ChooseRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HighestEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestEpoch))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Holder {
 		i--
 		if m.Holder {
@@ -1545,6 +1550,9 @@ func (m *ChooseRequest) SizeVT() (n int) {
 	}
 	if m.Holder {
 		n += 2
+	}
+	if m.HighestEpoch != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighestEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4438,6 +4446,25 @@ func (m *ChooseRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Holder = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestEpoch", wireType)
+			}
+			m.HighestEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7547,6 +7574,25 @@ func (m *ChooseRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Holder = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestEpoch", wireType)
+			}
+			m.HighestEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -52,10 +52,10 @@ It becomes the better design once version 2 is no longer supported, since lineag
 - That a copy which is too old for a lineage should always be saved. With lineages kept for good, the same test got a false alarm long after an upgrade was final.
 - That every voter of an upgrade returns. A run of random faults emptied one disk and killed another node, which then kept 44 files for good. A fork needs the restored disk in a bare majority on both sides, so `log/trust` now also lists
   the peers that no range has needed in that way since all last met. A file need not await one of those, and is quiet at once if all its other voters are such. The price is that a fork by two restored disks, of which no node has word, may be saved with no alarm.
-  An independent test of this rule, by a model, showed that one disk is enough if its node was cut off from two others. A node judges by whom it hears itself, and not by who acknowledged the write. That is open.
+  An independent test of this rule, by a model, showed that one disk is enough if its node was cut off from two others. A node judges by whom it hears itself, and not by who acknowledged the write.
 - That this list was enough. The same fault test failed again, with a node that was paused while a peer's old disk was refused and rejoined under a new ID. On waking it found every peer silent, emptied its list, and kept 35 files that awaited the old ID for good.
   A file now awaits no node that has been replaced, unless a recovery gave it up or it is known to have been trusted as an old disk. The price is that wiping a restored disk ends the alarm, if every node that met it has restarted. The file stays.
-  Keeping word of an old disk on disk would close both gaps, and would let the list go.
+  Word of an old disk is now kept on disk, and [the list has gone](bugs/true-alarms-were-silenced.md).
 
 ## What it costs
 
@@ -63,13 +63,12 @@ A cluster that never trusted a disk stores and sends nothing more. None of the f
 
 - A range that once trusted disks writes about 1 KB at each acquisition, for good.
 - While disks are trusted, a follower drops a new leader's append until the writes that it would cut are synced. That can add a sync and a resend to a failover.
-- If a voter that a bare majority needed never returns, or a survivor of a recovery was behind, a file that may be harmless waits for an operator.
-- `untraced/` is bounded only by the disk, and is not compressed. In an independent test, a node with 79 MB of state wrote 191 MB there and then waited for room. That is `untraced-copies-fill-the-disk`.
+- If a voter neither returns nor is replaced, or a survivor of a recovery was behind, a file that may be harmless waits for an operator.
+- `untraced/` is bounded only by the disk. Its copies are [compressed](bugs/saved-copies-outgrow-their-data.md).
 
 ## What remains
 
 - A witness records a peer's position with its next sync, so a disk that is restored from the last 100 ms before all its witnesses crashed is refused by nobody. Its lost writes are saved, with no alarm. That is `restore-from-the-last-moment`.
   Closing it takes a second sync before each answer, or the automatic confirm.
-- "For ever" is too strong. A node shows only its last 32 starts, so a restored disk that restarts more often before it meets a witness is not refused either. An independent test, by a model, showed that on real processes.
-- The same test showed that the record is on the wrong side if the flag is first given while the nodes that have a write are down. They keep no guard, so an append cuts their last writes, and their set-aside files are released. That is `trust-given-after-the-crash`.
-  No fix was tried. Word of the old disk can come after the append, so the likely one is for a node to say in its frames, and a range in the directory, that it has trusted a disk.
+- "For ever" was too strong, since a node shows only its last 32 starts. [Such a node now keeps the alarm](bugs/true-alarms-were-silenced.md).
+- The record was on the wrong side if the flag was first given while the nodes that had a write were down. [They are now told](bugs/trust-given-after-the-crash.md).

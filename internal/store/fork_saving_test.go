@@ -251,17 +251,14 @@ func TestOnlyAMajorityWithNoSuspicionSpeaksForReplacedVoters(t *testing.T) {
 
 func TestAnAlarmEndsThoughItsVotersAreNoLongerPeers(t *testing.T) {
 	c, removed, away := removedWhileAway(t, 2)
-	c.halt(removed)
-	for _, n := range away {
-		c.boot(n, c.image(n))
-	}
-	c.advance(3 * time.Second)
 	for _, n := range c.around(removed) {
+		if slices.Contains(away, n) {
+			c.boot(n, c.image(n))
+			c.advance(2 * time.Second)
+		}
 		n.Lifecycle.Forget(withoutNode(n, n))
+		c.advance(5 * time.Second)
 	}
-	c.advance(5 * time.Second)
-	c.boot(removed, c.image(removed))
-	c.advance(5 * time.Second)
 	if removed.lacksAlarm() == nil {
 		t.Errorf("the alarm is for %v", removed.keptFiles())
 	}

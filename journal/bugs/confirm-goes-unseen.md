@@ -14,10 +14,14 @@ A ledger's check and a feed's cursor each keep one epoch for several ranges. `re
 
 A confirm passes the highest epoch that its node knows for any key. It leaps past that only if it is ahead of the clock. Leaping always was rejected, since the ranges of one blackout would push each other minutes ahead.
 
-Nodes exchange epochs every second. From reading only, the order can still be wrong if the first epoch is ahead of the clock and the second's leader has not yet heard of it.
+The order was still wrong if the first epoch was ahead of the clock, and the second's leader had not heard of it. So a voter now sends its highest epoch ahead of each answer to a candidate, from version 4 on.
+It sends only the number, since the span would fence a replica that was about to receive that epoch's entry. The choice between two histories had the same gap, and `recover` now gives its holder the highest epoch of any node.
 
-## Test
+## What remains
 
-`TestANewEpochPassesThoseOfOtherRanges` in `internal/store`.
+If no voter that elects the leader has heard of the first epoch, nothing that they can see depends on it, so no number that they choose is sure to pass it. Waiting for the silent nodes is what a confirm exists to avoid.
+A fix would have the ledger's checks and the feeds' cursors keep an epoch for each range, which was not tried. That is `confirm-with-a-lower-epoch`.
 
-`TestANewEpochPassesOneThatOnlyTheFollowersKnow` has since shown the wrong order, though not what follows from it. It is open as `confirm-with-a-lower-epoch`.
+## Tests
+
+`TestANewEpochPassesThoseOfOtherRanges`, `TestANewEpochPassesOneThatOnlyAVoterKnows` and `TestAChoicePassesTheEpochThatItIsToldOf` in `internal/store`. The second at first passed without the fix, because the node that knew the epoch won the election. It now tries both.

@@ -26,6 +26,9 @@ A node whose floor is raised, and whose version is not, now also finalizes by it
 
 A majority in which no node has learned that the upgrade is final has 0.2's guarantees, whether they were down at the time or were put back to older disks. They see what they would if finalizing had stopped short, and no names could be logged to end a wait.
 
+Doubting unnamed voters as soon as the floor is raised was tried in the simulation. The marked test of `majority-missed-finalizing` then passed. But when finalizing stopped after the floors, two nodes died and a third rebooted, the range was not served, and `node confirm` did not help, since version 2 has no epochs.
+Today it is served. The change was taken out, because it leaves a live majority with sound disks no way to go on. It also could not cover a majority of disks from before finalizing, which see nothing new.
+
 ## Tests
 
 `proof_unfinished_upgrade.txt` in the simulation, and `TestFinalizingThatHasReachedOneNodeFinishesByItself` in `internal/node`.

@@ -20,7 +20,7 @@ tell it, and both kept that word in memory.
 
 ## What is left
 
-A peer is not told if the old node is down or wiped, and every node that met it has restarted. Those histories are only in memory.
+A peer was not told if the old node was down or wiped, and every node that met it had restarted. Those histories have [since been kept on disk](true-alarms-were-silenced.md).
 
 ## Cost
 

@@ -78,7 +78,7 @@ func (r *round) chooseOne(ctx context.Context) error {
 	defer cancel()
 	err := r.callMembers(func(h *Host, node api.RecoveryClient) error {
 		holder := h == next.Holder.Host
-		_, err := node.Choose(ctx, &api.ChooseRequest{ClusterId: r.View.Cluster, Range: next.Desc.Proto(), Holder: holder})
+		_, err := node.Choose(ctx, &api.ChooseRequest{ClusterId: r.View.Cluster, Range: next.Desc.Proto(), Holder: holder, HighestEpoch: r.highestEpoch()})
 		if status.Code(err) == codes.Unimplemented && !holder {
 			return nil // A node of 0.2 gives way by itself.
 		}
@@ -98,6 +98,7 @@ func (s *Service) Choose(ctx context.Context, req *api.ChooseRequest) (*api.Reco
 			return status.Error(codes.InvalidArgument, "the request names no range")
 		}
 		done := make(chan error, 1)
+		s.Member.Store.Lifecycle.PassEpoch(ranges.RecoveryEpoch(req.GetHighestEpoch()))
 		s.Member.Store.Lifecycle.Choose(chosen, req.GetHolder(), func(err error) { done <- err })
 		select {
 		case err := <-done:

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -76,16 +77,20 @@ func (o *outset) pass(held *api.RangeCopy, now time.Time) {
 	o.term = max(o.term, uint64(o.revision))
 }
 
+// highestEpoch returns the highest recovery epoch that any host knows of.
+func (c *Census) highestEpoch() (highest uint64) {
+	for _, h := range c.Hosts {
+		highest = max(highest, h.GetHighestEpoch())
+	}
+	return highest
+}
+
 // startEpoch follows pass, and gives the recovery an epoch if any node knows that the cluster's
 // version allows it. generation is the highest of any copy. The term, which also starts the
 // lease sequence, is the epoch, so that programs can compare the two.
 func (o *outset) startEpoch(c *Census, generation uint64) {
-	allowed, seen := false, generation
-	for _, h := range c.Hosts {
-		allowed, seen = allowed || h.GetStartsEpochs() || h.GetHighestEpoch() != 0, max(seen, h.GetHighestEpoch())
-	}
-	if allowed {
-		o.epoch = max(ranges.NextRecoveryEpoch(c.Taken, seen), ranges.RecoveryEpoch(o.term))
+	if highest := c.highestEpoch(); highest != 0 || slices.ContainsFunc(c.Hosts, (*Host).GetStartsEpochs) {
+		o.epoch = max(ranges.NextRecoveryEpoch(c.Taken, max(generation, highest)), ranges.RecoveryEpoch(o.term))
 		o.term = uint64(o.epoch)
 	}
 }
