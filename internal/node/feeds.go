@@ -3,6 +3,9 @@ package node
 import (
 	"context"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -15,8 +18,8 @@ import (
 // serveFeeds registers the Feed service, and returns the instance that checks its callers' rights.
 func (m *member) serveFeeds(s *transport.Servers) *feedserver.Server {
 	cfg := feedserver.Config{
-		Cluster: follow.Cluster{ID: m.id.Cluster, Locate: m.directory.Known, Pull: m.pull, BufferBytes: feedserver.BufferBytes},
-		Changes: m.store.Changes, Admission: m.store.Server.Admission(), Version: m.version, Closed: m.closed,
+		Cluster: follow.Cluster{ID: m.id.Cluster, Locate: m.directory.Known, Pull: m.pull},
+		Changes: m.store.Changes, Budget: m.feedBudget, Admission: m.store.Server.Admission(), Version: m.version, Closed: m.closed,
 	}
 	api.RegisterFeedServer(s.Nodes, feedserver.New(cfg))
 	cfg.Check = m.guard.CheckFeed
@@ -24,6 +27,11 @@ func (m *member) serveFeeds(s *transport.Servers) *feedserver.Server {
 	api.RegisterFeedServer(s.Clients, forUsers)
 	m.web.ShowFeeds(m.store.Changes.Status)
 	return forUsers
+}
+
+// countingFeeds has the calls that feeds lie behind wait for room for their responses.
+func (p *process) countingFeeds() grpc.ServerOption {
+	return p.feedBudget.Outbox.ServerOption(api.Feed_Follow_FullMethodName, api.Feed_Pull_FullMethodName, api.Ledger_Feed_FullMethodName, etcdserverpb.Watch_Watch_FullMethodName)
 }
 
 func (m *member) pull(ctx context.Context, node ranges.NodeID, _ string) (api.Feed_PullClient, error) {

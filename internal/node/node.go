@@ -16,6 +16,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/gateway/feedserver"
 	"tallybrook.example/leasekeeper/internal/gateway/quota"
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/net/transport"
@@ -39,13 +40,14 @@ const reopenEvery = time.Second
 
 // process is what outlives a node's identity.
 type process struct {
-	cfg       Config
-	log       *slog.Logger
-	limits    limits
-	advertise string
-	endpoint  *transport.Endpoint
-	inbox     *quota.Inbox
-	web       *web.Server
+	cfg        Config
+	log        *slog.Logger
+	limits     limits
+	advertise  string
+	endpoint   *transport.Endpoint
+	inbox      *quota.Inbox
+	feedBudget *feedserver.Budget
+	web        *web.Server
 	// keyring is nil without certificates.
 	keyring *certs.Keyring
 	// guard checks every caller, and guarded has what it records and the keys that it refuses.
@@ -86,7 +88,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	out := newLogWriter(cfg.Log)
 	defer out.close()
-	p := &process{cfg: cfg, log: slog.New(slog.NewTextHandler(out, &slog.HandlerOptions{Level: cfg.LogLevel})), aborted: make(chan error, 1), inbox: quota.NewInbox()}
+	p := &process{cfg: cfg, log: slog.New(slog.NewTextHandler(out, &slog.HandlerOptions{Level: cfg.LogLevel})), aborted: make(chan error, 1)}
+	p.inbox, p.feedBudget = quota.NewInbox(), feedserver.NewBudget()
 	p.version = version.NewGate(version.Oldest)
 	p.web = web.New(p.log)
 	defer p.web.Close()

@@ -7,10 +7,10 @@ import (
 	"google.golang.org/grpc"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/memory"
 	"tallybrook.example/leasekeeper/internal/gateway/etcdkv"
+	"tallybrook.example/leasekeeper/internal/gateway/feedserver"
 	"tallybrook.example/leasekeeper/internal/gateway/server"
 	"tallybrook.example/leasekeeper/internal/ledgerapi"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
@@ -25,7 +25,7 @@ func requestMemory() int64 {
 }
 
 // registerKV adds the APIs that read and write keys. A node that has no store yet has no memory to count.
-func registerKV(s grpc.ServiceRegistrar, id datadir.Identity, kv api.KVServer, follow client.FollowFunc, etcdWrites *etcdkv.Interrupter) *ledgerapi.Service {
+func registerKV(s grpc.ServiceRegistrar, id datadir.Identity, kv api.KVServer, feeds *feedserver.Server, etcdWrites *etcdkv.Interrupter) *ledgerapi.Service {
 	var controller *admission.Controller
 	counting := func(server.Overloaded) grpc.ServiceRegistrar { return s }
 	if serving, ok := kv.(*server.Server); ok {
@@ -33,10 +33,10 @@ func registerKV(s grpc.ServiceRegistrar, id datadir.Identity, kv api.KVServer, f
 		counting = func(overloaded server.Overloaded) grpc.ServiceRegistrar { return serving.Counting(s, overloaded) }
 	}
 	api.RegisterKVServer(counting(server.KVOverloaded), kv)
-	etcdkv.Register(counting(etcdkv.Overloaded), kv, etcdkv.Follow(follow), controller, etcdWrites, id.Cluster, id.Node)
+	etcdkv.Register(counting(etcdkv.Overloaded), kv, feeds.Watch, controller, etcdWrites, id.Cluster, id.Node)
 	books := ledgerapi.New(id.Cluster, func(ctx context.Context, req *api.Request) (*api.Response, error) {
 		return kv.Do(guard.ForLedger(ctx), req)
-	}, follow)
+	}, feeds.Run)
 	ledgerapi.Register(counting(ledgerapi.Overloaded), books)
 	return books
 }

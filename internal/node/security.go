@@ -25,7 +25,7 @@ func (p *process) loadKeyring(ctx context.Context) error {
 // endpointOptions lets only nodes open links, and only clients and above call at all.
 func (p *process) endpointOptions() transport.Options {
 	opts := transport.Options{Advertise: p.advertise, Version: p.version, WrapLink: p.cfg.WrapLink, Logger: p.log}
-	opts.Authorize, opts.ClientOptions = p.guard.BeginCall, append(p.guard.ServerOptions(), p.inbox.ServerOption())
+	opts.Authorize, opts.ClientOptions = p.guard.BeginCall, append(p.guard.ServerOptions(), p.inbox.ServerOption(), p.countingFeeds())
 	if p.keyring != nil {
 		opts.ServeClients = func() *tls.Config { return p.keyring.Serving(certs.Client) }
 		opts.ServeNodes = func() *tls.Config { return p.keyring.Serving(certs.Node) }

@@ -13,13 +13,13 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/cluster/allocator"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/gateway/etcdkv"
+	"tallybrook.example/leasekeeper/internal/gateway/feedserver"
 	"tallybrook.example/leasekeeper/internal/gateway/kvframes"
 	"tallybrook.example/leasekeeper/internal/gateway/server"
 	"tallybrook.example/leasekeeper/internal/gateway/transact"
@@ -44,10 +44,10 @@ const healthEvery = 500 * time.Millisecond
 
 // registerPublic adds all that clients and operators may call. It returns the ledger's service, which the HTTP port serves too.
 func (p *process) registerPublic(
-	s *grpc.Server, id datadir.Identity, kv api.KVServer, follow client.FollowFunc,
+	s *grpc.Server, id datadir.Identity, kv api.KVServer, feeds *feedserver.Server,
 	etcdWrites *etcdkv.Interrupter, admin api.AdminServer, probe *health.Server,
 ) *ledgerapi.Service {
-	books := registerKV(s, id, kv, follow, etcdWrites)
+	books := registerKV(s, id, kv, feeds, etcdWrites)
 	api.RegisterAdminServer(s, admin)
 	grpc_health_v1.RegisterHealthServer(p.inbox.Unary(s), namedProbe{probe, id.Cluster})
 	described := reflection.ServerOptions{Services: s, DescriptorResolver: etcdkv.Descriptors{Files: protoregistry.GlobalFiles}}
@@ -86,7 +86,7 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.ControlConn, NextRangeID: m.rangeIDs.Next,
 	})
 	feeds := m.serveFeeds(s)
-	books := m.registerPublic(s.Clients, m.id, forUsers, feeds.Run, &m.etcdWrites, operators, m.probe)
+	books := m.registerPublic(s.Clients, m.id, forUsers, feeds, &m.etcdWrites, operators, m.probe)
 	books.Version = m.version
 	m.web.ServeLedger(ledgerapi.JSON(books, forUsers.Arrive, m.guard.Intercept))
 	s.Sessions = func(ctx context.Context, conn *framed.Conn) {

@@ -144,7 +144,11 @@ func (s *watchStream) send(responses ...*pb.WatchResponse) {
 	s.sending.Lock()
 	defer s.sending.Unlock()
 	for _, resp := range responses {
-		if err := s.stream.Send(resp); err != nil {
+		err := s.stream.Send(resp)
+		if status.Code(err) == codes.ResourceExhausted {
+			err = unavailable(status.Convert(err).Message()) // The client then resumes its watches.
+		}
+		if err != nil {
 			s.fail(err)
 			return
 		}

@@ -1,9 +1,11 @@
 package feedserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -12,6 +14,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/gateway/follow"
+	"tallybrook.example/leasekeeper/internal/gateway/quota"
 	"tallybrook.example/leasekeeper/internal/store/changes"
 )
 
@@ -21,8 +24,10 @@ const (
 	gather = 15 * time.Millisecond
 	// maxRest keeps a session on a busy node from pausing for so long that its caller gives it up.
 	maxRest = 300 * time.Millisecond
-	// A response of over announcedBytes is announced, so that its caller does not take a slow link for silence.
-	announcedBytes = 32 << 10
+	// maxResponse is the most that one step can have to send.
+	maxResponse = 9 << 20
+	// A session that waits for memory shows every keepaliveEvery that it is alive.
+	keepaliveEvery = 400 * time.Millisecond
 )
 
 // pull is one call of Pull.
@@ -34,7 +39,18 @@ type pull struct {
 	requests chan *api.PullRequest
 	// credit is how many more bytes the caller has room for. One response may take it below zero.
 	credit int64
+	// asks means that the caller is a node which asks for each announced response once it has room
+	// for it. unasked counts those that it has yet to ask for.
+	asks    bool
+	unasked int
+
+	caller quota.Caller
+	// memory is the session's.
+	memory *quota.Claim
+	stop   context.CancelCauseFunc
 }
+
+var errUnasked = status.Error(codes.Unavailable, "the node needed the memory of a response that the feed was not ready for")
 
 // Pull implements api.FeedServer.
 func (s *Server) Pull(stream api.Feed_PullServer) error {
@@ -53,12 +69,16 @@ func (s *Server) Pull(stream api.Feed_PullServer) error {
 	}
 	p := &pull{server: s, stream: stream, feed: first.Feed, requests: make(chan *api.PullRequest)}
 	if p.session, err = s.cfg.Changes.NewSession(first.Feed); err != nil {
-		return sessionStatus(err)
+		return follow.Status(err)
 	}
 	defer p.session.Close()
+	p.caller, p.asks = s.puller(stream.Context())
+	p.memory = s.cfg.Budget.sessions.Open(p.caller)
+	defer p.memory.Release()
 
 	ctx, stop := context.WithCancelCause(stream.Context())
 	defer stop(nil)
+	p.stop = stop
 	go func() { stop(p.receive(ctx)) }()
 	for err = p.take(first); err == nil; {
 		err = p.turn(ctx)
@@ -85,10 +105,13 @@ func (p *pull) receive(ctx context.Context) error {
 
 func (p *pull) take(req *api.PullRequest) error {
 	p.credit += int64(req.Credit)
-	if err := p.session.Subscribe(req); err != nil {
-		return sessionStatus(err)
+	if follow.IsAsking(req) {
+		p.unasked--
 	}
-	return nil
+	if err := p.session.Subscribe(req); err != nil {
+		return follow.Status(err)
+	}
+	return p.memory.Resize(p.session.Memory())
 }
 
 // turn takes one step of the session, and waits until the next is due.
@@ -96,15 +119,8 @@ func (p *pull) turn(ctx context.Context) error {
 	if p.credit <= 0 {
 		return p.wait(ctx, nil, nil)
 	}
-	pacer := p.server.cfg.Admission.NewPacer()
-	resp, caughtUp, err := p.session.Step()
+	caughtUp, err := p.step(ctx)
 	if err != nil {
-		return sessionStatus(err)
-	}
-	resting, stopResting := context.WithTimeout(ctx, maxRest)
-	_ = pacer.Yield(resting) // The waits below notice the end of the call.
-	stopResting()
-	if err := p.send(resp); err != nil {
 		return err
 	}
 	if !caughtUp {
@@ -116,21 +132,76 @@ func (p *pull) turn(ctx context.Context) error {
 	return p.wait(ctx, p.session.Appended(), time.After(p.session.Idle()))
 }
 
-func (p *pull) send(resp *api.PullResponse) error {
+// step reads on in the history, and sends what it finds.
+func (p *pull) step(ctx context.Context) (caughtUp bool, _ error) {
+	room, err := p.awaitRoom(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer room.Release()
+	pacer := p.server.cfg.Admission.NewPacer()
+	resp, caughtUp, err := p.session.Step()
+	if err != nil {
+		return false, follow.Status(err)
+	}
+	size := resp.SizeVT()
+	if err := cmp.Or(room.Resize(min(size, maxResponse)), p.memory.Resize(p.session.Memory())); err != nil {
+		return false, err
+	}
+	resting, stopResting := context.WithTimeout(ctx, maxRest)
+	_ = pacer.Yield(resting) // The waits that follow notice the end of the call.
+	stopResting()
 	if resp == nil {
-		return nil
+		return caughtUp, nil
+	}
+	if err := p.announce(ctx, size); err != nil {
+		return false, err
 	}
 	// A feed can outlast its caller's certificate.
 	if err := p.server.admit(p.stream.Context(), p.feed); err != nil {
+		return false, err
+	}
+	p.credit -= int64(size)
+	return caughtUp, p.stream.Send(resp)
+}
+
+// awaitRoom claims the memory for a step, whose size is known only afterwards.
+func (p *pull) awaitRoom(ctx context.Context) (*quota.Claim, error) {
+	read := p.server.cfg.Budget.read
+	if room, err := read.Try(p.caller, maxResponse); err == nil {
+		return room, nil
+	}
+	var keepalives sync.WaitGroup
+	defer keepalives.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	keepalives.Go(func() {
+		for {
+			select {
+			case <-time.After(keepaliveEvery):
+				_ = p.stream.Send(&api.PullResponse{NextBytes: 1}) // A stream that fails ends ctx.
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	return read.Await(ctx, p.caller, maxResponse)
+}
+
+// announce precedes a response. If the caller has no credit for a large one and will ask for it, it waits for that.
+func (p *pull) announce(ctx context.Context, size int) error {
+	if size <= follow.AnnouncedBytes {
+		return nil
+	}
+	err := p.stream.Send(&api.PullResponse{NextBytes: uint32(size)})
+	if !p.asks {
 		return err
 	}
-	size := resp.SizeVT()
-	if p.credit -= int64(size); size > announcedBytes {
-		if err := p.stream.Send(&api.PullResponse{NextBytes: uint32(size)}); err != nil {
-			return err
-		}
+	defer p.server.cfg.Budget.gatherers.Await(quota.Link{Moved: func() int64 { return 0 }, Cut: func() { p.stop(errUnasked) }})()
+	for p.unasked++; err == nil && p.unasked > 0 && p.credit < int64(size); {
+		err = p.wait(ctx, nil, nil)
 	}
-	return p.stream.Send(resp)
+	return err
 }
 
 // pause takes the requests that come in the given time.
@@ -159,11 +230,4 @@ func (p *pull) wait(ctx context.Context, appended <-chan struct{}, due <-chan ti
 	case <-ctx.Done():
 	}
 	return context.Cause(ctx)
-}
-
-func sessionStatus(err error) error {
-	if errors.Is(err, changes.ErrTooManyFeeds) {
-		return status.Error(codes.ResourceExhausted, err.Error())
-	}
-	return follow.Status(err)
 }

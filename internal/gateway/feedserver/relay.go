@@ -3,6 +3,7 @@ package feedserver
 import (
 	"context"
 	"strconv"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -11,11 +12,11 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/gateway/follow"
+	"tallybrook.example/leasekeeper/internal/gateway/quota"
 )
 
 // relay passes a Pull call on to a node that its caller cannot reach. That node trusts this one, so the
-// caller's rights are checked here. It keeps every subscription within the first request's feed, and
-// its limit on sessions bounds the calls that are relayed to it.
+// caller's rights are checked here. It keeps every subscription within the first request's feed.
 func (s *Server) relay(caller api.Feed_PullServer, first *api.PullRequest, to string) error {
 	node, err := strconv.ParseUint(to, 10, 32)
 	if err != nil {
@@ -23,22 +24,35 @@ func (s *Server) relay(caller api.Feed_PullServer, first *api.PullRequest, to st
 	}
 	ctx, cancel := context.WithCancel(caller.Context())
 	defer cancel()
-	target, err := s.cfg.Cluster.Pull(ctx, ranges.NodeID(node), "")
+	who := quota.CallerOf(ctx)
+	place, err := s.cfg.Budget.relays.Try(who, 1)
+	if err != nil {
+		return err
+	}
+	defer place.Release()
+	target, err := s.cfg.Cluster.Pull(onBehalfOf(ctx, who), ranges.NodeID(node), "")
 	if err != nil {
 		return relayedStatus(to, err)
 	}
 	if err := caller.SetHeader(metadata.Pairs(follow.RelayHeader, to)); err != nil {
 		return err
 	}
+	var sending sync.Mutex
+	send := func(req *api.PullRequest) {
+		sending.Lock()
+		defer sending.Unlock()
+		_ = target.Send(req) // The error of a stream that cannot send is for its Recv to report.
+	}
 	go func() {
-		// The error of a stream that cannot send is for its Recv to report.
-		for req, err := first, error(nil); target.Send(req) == nil; {
-			if req, err = caller.Recv(); err != nil {
-				cancel()
-				return
+		defer cancel()
+		for req, err := first, error(nil); err == nil; req, err = caller.Recv() {
+			if !follow.IsAsking(req) {
+				send(req)
 			}
 		}
 	}()
+	release := func() {}
+	defer func() { release() }()
 	for {
 		resp, err := target.Recv()
 		if err != nil {
@@ -50,6 +64,14 @@ func (s *Server) relay(caller api.Feed_PullServer, first *api.PullRequest, to st
 		}
 		if err := caller.Send(resp); err != nil {
 			return err
+		}
+		if release(); resp.NextBytes > follow.AnnouncedBytes {
+			next, err := s.cfg.Budget.gather(ctx, who, int(resp.NextBytes))
+			if err != nil {
+				return err
+			}
+			release = next
+			send(new(api.PullRequest))
 		}
 	}
 }

@@ -5,7 +5,7 @@ package feedserver
 import (
 	"context"
 	"errors"
-	"sync/atomic"
+	"sync"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -14,22 +14,17 @@ import (
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/gateway/follow"
+	"tallybrook.example/leasekeeper/internal/gateway/quota"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/rules/auth"
 	"tallybrook.example/leasekeeper/internal/store/changes"
-)
-
-const (
-	// BufferBytes suits Config.Cluster. It carries 50 MB/s across the continent.
-	BufferBytes = 4 << 20
-	// maxFollowed bounds the feeds that a node gathers for its callers.
-	maxFollowed = 128
 )
 
 // Config connects a Server to its node.
 type Config struct {
 	Cluster   follow.Cluster
 	Changes   *changes.Service
+	Budget    *Budget
 	Admission *admission.Controller
 	Version   *version.Gate
 	// Closed says why clients must be kept out for now, or "" if they need not.
@@ -41,12 +36,18 @@ type Config struct {
 // Server implements api.FeedServer.
 type Server struct {
 	api.UnimplementedFeedServer
-	cfg      Config
-	followed atomic.Int64
+	cfg Config
+	// gather runs a feed that has been admitted and counted.
+	gather func(context.Context, quota.Caller, *api.FeedRequest, func(*api.FeedResponse) error) error
+
+	mu        sync.Mutex
+	audiences map[audienceKey]*audience
 }
 
 // New returns a server. It needs no closing.
-func New(cfg Config) *Server { return &Server{cfg: cfg} }
+func New(cfg Config) *Server {
+	return &Server{cfg: cfg, gather: cfg.gather, audiences: map[audienceKey]*audience{}}
+}
 
 // admit returns the status that refuses a feed, or nil.
 func (s *Server) admit(ctx context.Context, req *api.FeedRequest) error {
@@ -77,17 +78,33 @@ func (s *Server) Run(ctx context.Context, req *api.FeedRequest, deliver func(*ap
 	if err := s.admit(ctx, req); err != nil {
 		return err
 	}
-	defer s.followed.Add(-1)
-	if s.followed.Add(1) > maxFollowed {
-		return rpc.AtLimit(maxFollowed, "feeds")
+	caller := quota.CallerOf(ctx)
+	place, err := s.cfg.Budget.feeds.Try(caller, 1)
+	if err != nil {
+		return err
 	}
-	err := follow.Run(ctx, s.cfg.Cluster, req, func(resp *api.FeedResponse) error {
-		// A feed can outlast its caller's certificate.
+	defer place.Release()
+	return s.gather(ctx, caller, req, s.checking(ctx, req, deliver))
+}
+
+// checking checks the caller's rights before each delivery, since a feed can outlast its caller's certificate.
+func (s *Server) checking(ctx context.Context, req *api.FeedRequest, deliver func(*api.FeedResponse) error) func(*api.FeedResponse) error {
+	return func(resp *api.FeedResponse) error {
 		if err := s.admit(ctx, req); status.Code(err) == codes.PermissionDenied {
 			return err
 		}
 		return deliver(resp)
-	})
+	}
+}
+
+func (cfg Config) gather(ctx context.Context, caller quota.Caller, req *api.FeedRequest, deliver func(*api.FeedResponse) error) error {
+	cluster := cfg.Cluster
+	cluster.Reserve = func(ctx context.Context, bytes int) (func(), error) { return cfg.Budget.gather(ctx, caller, bytes) }
+	if wide, err := cfg.Budget.wide.Try(caller, 1); err == nil {
+		defer wide.Release()
+		cluster.BufferBytes = wideBuffer
+	}
+	err := follow.Run(onBehalfOf(ctx, caller), cluster, req, deliver)
 	if errors.Is(err, ctx.Err()) {
 		return status.FromContextError(ctx.Err()).Err()
 	}

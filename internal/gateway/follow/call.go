@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -18,13 +19,23 @@ const (
 	slowestLink = 64 << 10
 	// A call's window is between these. The upper one is gRPC's own.
 	minWindow, maxWindow = 128 << 10, 4 << 20
+	// A response of over AnnouncedBytes is announced, so that a slow link is not taken for silence.
+	AnnouncedBytes = 32 << 10
 )
+
+// IsAsking reports whether req is the empty request by which a node says that it has room for an announced response.
+func IsAsking(req *api.PullRequest) bool { return req.SizeVT() == 0 }
+
+// noRoomError is a failure of Cluster.Reserve.
+type noRoomError struct{ error }
 
 // event is a call's next response, or the error that has ended it.
 type event struct {
 	node     ranges.NodeID
 	response *api.PullResponse
 	err      error
+	// release must follow the delivery of a response.
+	release func()
 }
 
 // call is one Pull call. Requests queue here, so that the feed never waits for a node.
@@ -44,10 +55,12 @@ type call struct {
 func (f *follower) startCall(ctx context.Context, node ranges.NodeID) *call {
 	entry := f.detours.entry(node)
 	c := &call{node: node, entry: entry, addr: f.addrs[entry], window: min(max(f.BufferBytes/max(len(f.addrs), 1), minWindow), maxWindow), queued: make(chan struct{}, 1)}
-	report := func(e event) {
+	report := func(e event) (taken bool) {
 		select {
 		case f.events <- e:
+			return true
 		case <-ctx.Done():
+			return false
 		}
 	}
 	f.work.Go(func() { report(event{node: node, err: c.run(ctx, f.Cluster, report)}) })
@@ -67,7 +80,7 @@ func (c *call) send(req *api.PullRequest) {
 	}
 }
 
-func (c *call) run(ctx context.Context, cluster Cluster, report func(event)) error {
+func (c *call) run(ctx context.Context, cluster Cluster, report func(event) bool) error {
 	if c.addr == "" {
 		return fmt.Errorf("the address of node %d is not known yet", c.entry)
 	}
@@ -83,6 +96,9 @@ func (c *call) run(ctx context.Context, cluster Cluster, report func(event)) err
 	}
 	sending.Go(func() { c.keepSending(ctx, stream) })
 
+	// release gives back the room for the response that comes next.
+	release := func() {}
+	defer func() { release() }()
 	for consumed, first := 0, true; ; first = false {
 		resp, err := stream.Recv()
 		if err == nil && first {
@@ -92,9 +108,19 @@ func (c *call) run(ctx context.Context, cluster Cluster, report func(event)) err
 			return err
 		}
 		watchdog.Stop() // A slow consumer is not the node's fault.
-		if resp.NextBytes == 0 {
+		switch {
+		case resp.NextBytes == 0:
 			consumed += resp.SizeVT()
-			report(event{node: c.node, response: resp})
+			if report(event{node: c.node, response: resp, release: release}) {
+				release = func() {}
+			}
+		case resp.NextBytes > AnnouncedBytes && cluster.Reserve != nil:
+			reserved, err := cluster.Reserve(ctx, int(resp.NextBytes))
+			if err != nil {
+				return cmp.Or[error](ctx.Err(), noRoomError{err})
+			}
+			release = reserved
+			c.send(new(api.PullRequest))
 		}
 		if consumed >= c.window/4 {
 			c.send(&api.PullRequest{Credit: uint32(consumed)})

@@ -4,6 +4,7 @@ package follow
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -38,11 +39,14 @@ type Cluster struct {
 	Pull func(ctx context.Context, node ranges.NodeID, addr string) (api.Feed_PullClient, error)
 	// BufferBytes is about how much may be on its way from all the nodes together.
 	BufferBytes int
+	// Reserve, if set, waits for room for an announced response. Its error ends the feed.
+	Reserve func(ctx context.Context, bytes int) (release func(), _ error)
 }
 
 // follower is one feed. Its calls have goroutines of their own, and the rest belongs to Run's.
 type follower struct {
 	Cluster
+	began   time.Time
 	request *api.FeedRequest
 	tracker *feed.Tracker
 	deliver func(*api.FeedResponse) error
@@ -65,7 +69,7 @@ type follower struct {
 }
 
 // Run gives a feed's responses to deliver, which may take as long as it likes. It retries through
-// every fault, and returns only the error of ctx or of deliver, or one of the final statuses of the Feed service.
+// every fault, and returns only the error of ctx, Reserve or deliver, or one of the final statuses of the Feed service.
 // Before its first mark it can also end with ResourceExhausted.
 func Run(ctx context.Context, cluster Cluster, req *api.FeedRequest, deliver func(*api.FeedResponse) error) error {
 	tracker, err := feed.NewTracker(cluster.ID, req)
@@ -73,7 +77,8 @@ func Run(ctx context.Context, cluster Cluster, req *api.FeedRequest, deliver fun
 		return Status(err)
 	}
 	f := &follower{
-		Cluster: cluster, request: req, tracker: tracker, deliver: deliver, keepaliveAt: now().Add(keepaliveEvery), giveUpAt: now().Add(roomTimeout),
+		Cluster: cluster, request: req, tracker: tracker, deliver: deliver,
+		began: time.Now(), keepaliveAt: clock.Mono(keepaliveEvery), giveUpAt: clock.Mono(roomTimeout),
 		detours: detours{failures: map[ranges.NodeID]int{}},
 		calls:   map[ranges.NodeID]*call{}, refusedBy: map[ranges.NodeID]bool{}, events: make(chan event), nodes: make(chan *api.LocateResponse),
 	}
@@ -102,7 +107,7 @@ func Run(ctx context.Context, cluster Cluster, req *api.FeedRequest, deliver fun
 	return err
 }
 
-func now() clock.Mono { return clock.System{}.Now().Mono }
+func (f *follower) now() clock.Mono { return clock.Mono(time.Since(f.began)) }
 
 func (f *follower) locate(ctx context.Context, span keys.Span) (*api.LocateResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
@@ -145,10 +150,10 @@ func (f *follower) learnNodes(answer *api.LocateResponse) {
 
 // refreshNodes follows any trouble, since a node may have moved or left, or some keys may be only on new ones.
 func (f *follower) refreshNodes(ctx context.Context) {
-	if now() < f.locateAt {
+	if f.now() < f.locateAt {
 		return
 	}
-	f.locateAt = now().Add(locateEvery)
+	f.locateAt = f.now().Add(locateEvery)
 	f.work.Go(func() {
 		start := f.request.GetStart()
 		if answer, err := f.locate(ctx, keys.Span{Start: start, End: keys.Next(start)}); err == nil {
@@ -161,7 +166,7 @@ func (f *follower) refreshNodes(ctx context.Context) {
 }
 
 func (f *follower) step(ctx context.Context) error {
-	sends, mark, err := f.tracker.Step(now())
+	sends, mark, err := f.tracker.Step(f.now())
 	if err != nil {
 		return Status(err)
 	}
@@ -171,15 +176,15 @@ func (f *follower) step(ctx context.Context) error {
 		}
 		f.calls[send.Node].send(send.Request)
 	}
-	if mark == nil && now() < f.keepaliveAt {
+	if mark == nil && f.now() < f.keepaliveAt {
 		return nil
 	}
 	if mark == nil && !f.tracker.Connected() {
-		f.keepaliveAt = now().Add(feed.StepEvery)
+		f.keepaliveAt = f.now().Add(feed.StepEvery)
 		f.refreshNodes(ctx)
 		return nil
 	}
-	f.keepaliveAt = now().Add(keepaliveEvery)
+	f.keepaliveAt = f.now().Add(keepaliveEvery)
 	if mark != nil {
 		f.giveUpAt = clock.Never
 	}
@@ -207,10 +212,11 @@ func (f *follower) take(ctx context.Context, e event) error {
 		}
 		delete(f.calls, e.node)
 		f.detours.failed(e.node)
-		f.tracker.Fail(e.node, now())
+		f.tracker.Fail(e.node, f.now())
 		f.refreshNodes(ctx)
 		return nil
 	}
+	defer e.release()
 	f.served = true
 	f.detours.answered(f.calls[e.node])
 	clear(f.refusedBy)
@@ -227,10 +233,13 @@ func (f *follower) take(ctx context.Context, e event) error {
 
 // final returns the error that ends the feed, if every other node would end a call in the same way.
 func (f *follower) final(node ranges.NodeID, err error) error {
+	if noRoom, ok := errors.AsType[noRoomError](err); ok {
+		return noRoom.error
+	}
 	switch code := status.Code(err); {
 	case code == codes.InvalidArgument, code == codes.PermissionDenied, code == codes.DataLoss:
 		return err
-	case code == codes.ResourceExhausted && now() > f.giveUpAt:
+	case code == codes.ResourceExhausted && f.now() > f.giveUpAt:
 		return err
 	case CertificateRefused(err):
 		// One node alone may have the wrong authority.

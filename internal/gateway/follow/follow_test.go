@@ -5,9 +5,10 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -17,7 +18,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
+	"tallybrook.example/leasekeeper/internal/gateway/quota"
 )
 
 const holder = 1
@@ -104,52 +105,65 @@ func TestAFeedEndsOnceItsNodesHaveAnotherAuthority(t *testing.T) {
 	}
 }
 
-// largePull gives one large change after another.
+// largePull announces and gives one large change after another.
 type largePull struct {
 	grpc.ClientStream
-	done  <-chan struct{}
-	value []byte
+	done      <-chan struct{}
+	value     []byte
+	announced bool
+	// given counts the bytes of all calls.
+	given *atomic.Int64
 }
 
-func (largePull) Send(*api.PullRequest) error { return nil }
+func (*largePull) Send(*api.PullRequest) error { return nil }
 
-func (p largePull) Recv() (*api.PullResponse, error) {
+func (p *largePull) Recv() (*api.PullResponse, error) {
 	select {
 	case <-p.done:
 		return nil, context.Canceled
 	default:
-		return &api.PullResponse{Changes: []*api.PulledChange{{Change: &api.Change{Puts: []*api.KeyValue{{Value: p.value}}}}}}, nil
 	}
+	if p.announced = !p.announced; p.announced {
+		return &api.PullResponse{NextBytes: uint32(len(p.value))}, nil
+	}
+	p.given.Add(int64(len(p.value)))
+	return &api.PullResponse{Changes: []*api.PulledChange{{Change: &api.Change{Puts: []*api.KeyValue{{Value: p.value}}}}}}, nil
 }
 
 func TestPausedFeedsShareABudget(t *testing.T) {
-	const feeds, budget = 120, 256 << 20
-	var running sync.WaitGroup
-	defer running.Wait()
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	value, paused := make([]byte, 7<<20), make(chan struct{}, feeds)
-	cluster := Cluster{Locate: twoNodes, Pull: func(ctx context.Context, _ ranges.NodeID, _ string) (api.Feed_PullClient, error) {
-		return largePull{done: ctx.Done(), value: value}, nil
-	}}
-	for range feeds {
-		running.Go(func() {
-			_ = Run(ctx, cluster, new(api.FeedRequest), func(*api.FeedResponse) error { // It ends with ctx.
-				paused <- struct{}{}
-				<-ctx.Done()
-				return ctx.Err()
-			})
-		})
-	}
-	var err error
-	for held := 0; err == nil && ctx.Err() == nil; {
-		select {
-		case <-ctx.Done():
-		case <-paused:
-			if held += len(value); held > budget {
-				err = fmt.Errorf("paused feeds hold over %d bytes of changes", budget)
-			}
+	synctest.Test(t, func(t *testing.T) {
+		const feeds, budget = 120, 256 << 20
+		var running sync.WaitGroup
+		var given, refused atomic.Int64
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		value, memory := make([]byte, 7<<20), quota.New(budget, "memory")
+		cluster := Cluster{
+			Locate: twoNodes,
+			Pull: func(ctx context.Context, _ ranges.NodeID, _ string) (api.Feed_PullClient, error) {
+				return &largePull{done: ctx.Done(), value: value, given: &given}, nil
+			},
+			Reserve: func(ctx context.Context, bytes int) (func(), error) {
+				claim, err := memory.Await(ctx, 1, bytes)
+				return claim.Release, err
+			},
 		}
-	}
-	known.Failure(t, "paused-feeds-hold-memory", err)
+		for range feeds {
+			running.Go(func() {
+				err := Run(ctx, cluster, new(api.FeedRequest), func(*api.FeedResponse) error {
+					<-ctx.Done()
+					return ctx.Err()
+				})
+				if status.Code(err) == codes.ResourceExhausted {
+					refused.Add(1)
+				}
+			})
+		}
+		if running.Wait(); given.Load() > budget || refused.Load() == 0 {
+			t.Errorf("paused feeds took %d bytes of changes, and %d were refused", given.Load(), refused.Load())
+		}
+		if _, err := memory.Try(1, budget*3/4); err != nil {
+			t.Errorf("feeds that have ended still hold memory: %v", err)
+		}
+	})
 }

@@ -55,9 +55,12 @@ type Claim struct {
 	amount int64
 }
 
+// Open returns a claim to nothing yet.
+func (q *Quota) Open(caller Caller) *Claim { return &Claim{quota: q, caller: caller} }
+
 // Try returns a claim, or a status that names the limit.
 func (q *Quota) Try(caller Caller, amount int) (*Claim, error) {
-	c := &Claim{quota: q, caller: caller}
+	c := q.Open(caller)
 	if err := c.Resize(amount); err != nil {
 		return nil, err
 	}
@@ -66,7 +69,7 @@ func (q *Quota) Try(caller Caller, amount int) (*Claim, error) {
 
 // Await is Try, but waits for room until ctx ends or Patience has passed.
 func (q *Quota) Await(ctx context.Context, caller Caller, amount int) (*Claim, error) {
-	c := &Claim{quota: q, caller: caller}
+	c := q.Open(caller)
 	q.mu.Lock()
 	if c.set(int64(amount)) {
 		q.mu.Unlock()

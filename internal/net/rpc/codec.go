@@ -47,6 +47,15 @@ func methodsOf(v any) (generated, error) {
 	return nil, fmt.Errorf("%T is not a protobuf message", v)
 }
 
+// Size returns the length of a message's encoding, or 0 for what is no message.
+func Size(message any) int {
+	m, err := methodsOf(message)
+	if err != nil {
+		return 0
+	}
+	return m.SizeVT()
+}
+
 // codec writes ordinary protobuf, without reflection where it can. It is set
 // on each connection and never registered, since that would change every other
 // use of gRPC in a program that imports the client.

@@ -243,3 +243,21 @@ func FuzzSegment(f *testing.F) {
 		runs(t, l, 0)
 	})
 }
+
+func TestAReaderThatShedsALargeBufferGoesOnWhereItWas(t *testing.T) {
+	l := open(vfs.NewMem())
+	r := l.NewReader()
+	const last = 60
+	for at := clock.Timestamp(3); at <= last; at += 3 {
+		fill(l, at-2, at-1, 10)
+		fill(l, at, at, 1<<20)
+	}
+	for want := clock.Timestamp(1); want <= last; want++ {
+		if got := r.Next(); got == nil || got.Time != want {
+			t.Fatalf("record %d did not come next", want)
+		}
+		if r.Shed(); cap(r.buffer.data) > 2*blockBytes {
+			t.Fatalf("after record %d, the reader keeps %d bytes", want, cap(r.buffer.data))
+		}
+	}
+}

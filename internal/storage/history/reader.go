@@ -20,7 +20,10 @@ type Reader struct {
 	// rest has the records that have been copied to buffer, and not yet returned.
 	buffer block
 	rest   wire.Reader
-	record Record
+	// restOf is the number of their block, and restEnd where they end among its records.
+	restOf  uint64
+	restEnd int
+	record  Record
 }
 
 // filePosition is where a block begins, in the segment that begins with the block numbered first.
@@ -103,11 +106,20 @@ func (r *Reader) Appended() <-chan struct{} {
 	return l.appended
 }
 
+// Shed lets go of a buffer that a large record has stretched, since r may not be used again for long.
+// Any records that were left in it will be read again.
+func (r *Reader) Shed() {
+	if cap(r.buffer.data) <= 2*blockBytes {
+		return
+	}
+	if r.rest.More() {
+		r.number, r.taken = r.restOf, r.restEnd-len(r.rest.Rest())
+	}
+	r.buffer.data, r.rest, r.record = nil, wire.Reader{}, Record{}
+}
+
 // fill moves on by one block, or over some that are missing. It reports false at the end of the log.
 func (r *Reader) fill() bool {
-	if cap(r.buffer.data) > 2*blockBytes {
-		r.buffer.data, r.record = nil, Record{} // An idle reader should not keep a large record.
-	}
 	l := r.log
 	l.mu.Lock()
 	if r.number >= l.firstInMemory() {
@@ -131,6 +143,11 @@ func (r *Reader) fill() bool {
 	return true
 }
 
+// setRest takes the records that follow r's position.
+func (r *Reader) setRest(records []byte) {
+	r.rest, r.restOf, r.restEnd = wire.NewReader(records), r.number, r.taken+len(records)
+}
+
 // fillFromMemory copies, since the log uses a block's memory again. The caller holds Log.mu.
 func (r *Reader) fillFromMemory() bool {
 	l := r.log
@@ -139,7 +156,7 @@ func (r *Reader) fillFromMemory() bool {
 	}
 	unread := l.blocks[r.number-l.firstInMemory()].data[headerBytes+r.taken:]
 	r.buffer.data = append(r.buffer.data[:0], unread...)
-	r.rest = wire.NewReader(r.buffer.data)
+	r.setRest(r.buffer.data)
 	if l.filling && r.number == l.next-1 {
 		r.taken += len(unread)
 		return len(unread) > 0
@@ -168,7 +185,7 @@ func (r *Reader) fillFromFile(s segment) bool {
 		}
 		r.inFile.number, r.inFile.offset = r.inFile.number+1, r.inFile.offset+int64(len(r.buffer.data))
 	}
-	r.rest = wire.NewReader(r.buffer.data[min(headerBytes+r.taken, len(r.buffer.data)):])
+	r.setRest(r.buffer.data[min(headerBytes+r.taken, len(r.buffer.data)):])
 	r.number, r.taken = r.number+1, 0
 	return true
 }

@@ -7,7 +7,6 @@ package changes
 
 import (
 	"cmp"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -26,12 +25,7 @@ const (
 	// closesPerTick bounds the extra renewals of all feeds together. The 1,333 leases of a node in a
 	// full-size cluster then take 0.7 s.
 	closesPerTick = 200
-	// maxMemory bounds what all sessions keep. One for each of 120,000 ranges on a single node takes 24 MB.
-	maxMemory = 256 << 20
 )
-
-// ErrTooManyFeeds means that the node has no memory for more subscriptions. Some may end, so try again.
-var ErrTooManyFeeds = errors.New("the node is serving as many feeds as it has memory for")
 
 // Service is safe from any goroutine, apart from Tick.
 type Service struct {
@@ -46,8 +40,8 @@ type Service struct {
 	// squeezed thins the warnings of a disk that stays nearly full.
 	squeezed rate.Sometimes
 
-	sessions, memory atomic.Int64
-	sent             atomic.Uint64
+	sessions atomic.Int64
+	sent     atomic.Uint64
 }
 
 // New takes the parts of the store that it is built on.

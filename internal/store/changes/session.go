@@ -45,8 +45,7 @@ type Session struct {
 	epoch    ranges.RecoveryEpoch
 	latest   clock.Timestamp
 	surveyAt clock.Mono
-	// memory is the session's part of Service.memory.
-	memory int64
+	memory   int
 	// response is the one that the present step is building.
 	response *api.PullResponse
 }
@@ -74,37 +73,23 @@ type subscription struct {
 }
 
 // NewSession returns a session with no subscriptions, which the caller must close. The error
-// wraps feed.ErrInvalid or is ErrTooManyFeeds.
+// wraps feed.ErrInvalid.
 func (s *Service) NewSession(req *api.FeedRequest) (*Session, error) {
 	filter, maxLag, err := feed.Check(req)
 	if err != nil {
 		return nil, err
 	}
-	session := &Session{service: s, filter: filter, maxLag: maxLag, reader: s.loop.History.NewReader()}
 	s.sessions.Add(1)
-	if err := session.setMemory(sessionBytes); err != nil {
-		session.Close()
-		return nil, err
-	}
-	return session, nil
+	return &Session{service: s, filter: filter, maxLag: maxLag, reader: s.loop.History.NewReader(), memory: sessionBytes}, nil
 }
 
 // Close must be called once.
-func (s *Session) Close() {
-	s.service.sessions.Add(-1)
-	s.service.memory.Add(-s.memory)
-}
+func (s *Session) Close() { s.service.sessions.Add(-1) }
 
-// setMemory fails only a session that is growing.
-func (s *Session) setMemory(bytes int64) error {
-	growth := bytes - s.memory
-	if s.memory = bytes; s.service.memory.Add(growth) > maxMemory && growth > 0 {
-		return ErrTooManyFeeds
-	}
-	return nil
-}
+// Memory returns about how many bytes the session keeps between its steps.
+func (s *Session) Memory() int { return s.memory }
 
-func memoryOf(span keys.Span) int64 { return int64(len(span.Start) + len(span.End) + pieceBytes) }
+func memoryOf(span keys.Span) int { return len(span.Start) + len(span.End) + pieceBytes }
 
 // Subscribe takes a request's subscriptions. An error is as for NewSession, and ends the session.
 func (s *Session) Subscribe(req *api.PullRequest) error {
@@ -117,9 +102,7 @@ func (s *Session) Subscribe(req *api.PullRequest) error {
 		if !s.filter.Span.Covers(span) {
 			return fmt.Errorf("%w: the subscription to %v reaches outside the feed's span", feed.ErrInvalid, span)
 		}
-		if err := s.setMemory(s.memory + memoryOf(span)); err != nil {
-			return err
-		}
+		s.memory += memoryOf(span)
 		s.subscriptions.Set(span, subscription{after: clock.Timestamp(sub.GetAfter()), generation: sub.GetGeneration(), search: sub.GetSearch()})
 		s.request, s.maxEpoch, s.closeThrough = req.Number, ranges.RecoveryEpoch(req.RecoveryEpoch), clock.Timestamp(req.CloseThrough)
 		s.surveyAt = 0
@@ -137,7 +120,7 @@ func (s *Session) Idle() time.Duration {
 
 // Step does a bounded amount of work, and may wait on the disk. It returns a response to send, or
 // nil, and whether it has come to the end of the history.
-// An error wraps feed.ErrRewritten or is ErrTooManyFeeds, and ends the session.
+// An error wraps feed.ErrRewritten, and ends the session.
 func (s *Session) Step() (_ *api.PullResponse, caughtUp bool, err error) {
 	resp, now := &api.PullResponse{Request: s.request}, s.service.loop.Clock.Now().Mono
 	s.response = resp
@@ -160,6 +143,7 @@ func (s *Session) Step() (_ *api.PullResponse, caughtUp bool, err error) {
 
 // read adds changes to the response, and reports whether it has come to the end of the history.
 func (s *Session) read() (caughtUp bool, _ error) {
+	defer s.reader.Shed()
 	for read, sent := 0, 0; read < stepReadBytes && sent < stepSendBytes; {
 		record := s.reader.Next()
 		if record == nil {

@@ -69,7 +69,8 @@ func (s *Session) survey(now clock.Mono) error {
 	if len(late) > 0 {
 		s.service.closeTime(slices.Compact(late))
 	}
-	return s.sumUp()
+	s.sumUp()
+	return nil
 }
 
 // leaseCheck is the outcome of one call of ConfirmLease. Neither field is set until that is known.
@@ -162,17 +163,16 @@ func (s *Session) end(p *piece, reason api.EndReason, leader ranges.NodeID, desc
 }
 
 // sumUp drops the subscriptions that have ended, and gives the response the least closed timestamp of the others.
-func (s *Session) sumUp() error {
+func (s *Session) sumUp() {
 	s.subscriptions.DeleteFunc(func(p *piece) bool { return p.State.ended })
-	memory := int64(sessionBytes)
+	s.memory = sessionBytes
 	for i, p := range s.subscriptions.All() {
 		if closed := int64(p.State.closed); i == 0 || closed < s.response.Closed {
 			s.response.Closed = closed
 		}
-		memory += memoryOf(p.Span)
+		s.memory += memoryOf(p.Span)
 	}
 	if len(s.subscriptions.All()) == 0 {
 		s.reader.SkipToEnd()
 	}
-	return s.setMemory(memory)
 }
