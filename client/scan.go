@@ -38,6 +38,8 @@ type ScanOptions struct {
 	MaxBytes int
 	// KeysOnly leaves out the values.
 	KeysOnly bool
+	// Overtake is Batch.Overtake for the requests of Client.Scan and Client.All.
+	Overtake bool
 }
 
 // pageBytes is Client.Scan's MaxBytes when the caller sets none.
@@ -102,7 +104,7 @@ func (c *Client) All(ctx context.Context, span Span, opts ScanOptions) iter.Seq2
 
 // scanOnce reads no further than the end of one range.
 func (c *Client) scanOnce(ctx context.Context, span Span, opts ScanOptions) (Page, error) {
-	result, err := c.Do(ctx, Batch{Then: []Op{Scan(span, opts)}})
+	result, err := c.Do(ctx, Batch{Then: []Op{Scan(span, opts)}, Overtake: opts.Overtake})
 	if err != nil {
 		return Page{}, err
 	}

@@ -41,8 +41,7 @@ type FeedEvent struct {
 //
 // It needs New to have been given a client.Feeder. Client.Feed explains cursors, shards and the errors.
 func (l *Ledger) Feed(ctx context.Context, prefix string, opts client.FeedOptions) iter.Seq2[FeedEvent, error] {
-	feeder, _ := l.kv.(client.Feeder)
-	return FeedFrom(ctx, feeder, prefix, opts)
+	return FeedFrom(ctx, l.feeder, prefix, opts)
 }
 
 // FeedFrom is Ledger.Feed for a caller that has only a source of changes.

@@ -30,6 +30,8 @@ type Ledger struct {
 	kv client.Requester
 	// transactor is nil if New was given a Requester that has no transactions.
 	transactor client.Transactor
+	// feeder is nil if it has no feeds.
+	feeder client.Feeder
 	// cluster is the ID of the cluster, or empty if kv does not tell it.
 	cluster string
 	// currencies has those of the accounts that transfers have used.
@@ -53,9 +55,8 @@ type Ledger struct {
 
 // New returns a ledger on kv, which the caller still closes. Transfers need kv to be a client.Transactor.
 //
-// Reads and posts do not wait for transfers that are under way, unless kv is a wrapper of the caller's own.
-// Such a wrapper should pass its requests to the client's Overtaking view. Unless it has the client's
-// method Cluster, use NewInCluster.
+// Reads and posts do not wait for transfers that are under way. If kv is a wrapper of the caller's own
+// that lacks the client's method Cluster, use NewInCluster.
 func New(kv client.Requester) *Ledger {
 	if c, tells := kv.(interface{ Cluster() string }); tells {
 		return NewInCluster(kv, c.Cluster())
@@ -66,12 +67,9 @@ func New(kv client.Requester) *Ledger {
 // NewInCluster is New, given the ID of kv's cluster. That tells its bookmarks from those of another.
 func NewInCluster(kv client.Requester, cluster string) *Ledger {
 	transactor, _ := kv.(client.Transactor)
-	// The view of a client that is embedded in a wrapper would bypass the wrapper.
-	if c, unwrapped := kv.(*client.Client); unwrapped {
-		kv = c.Overtaking()
-	}
+	feeder, _ := kv.(client.Feeder)
 	return &Ledger{
-		kv: kv, transactor: transactor, cluster: cluster, pause: purgePause, now: time.Now,
+		kv: overtaking{kv}, transactor: transactor, feeder: feeder, cluster: cluster, pause: purgePause, now: time.Now,
 		sweeps: sweeps{step: sweepStep, slots: make(chan struct{}, runningSweeps), ended: map[Merchant]chan struct{}{}},
 	}
 }

@@ -76,7 +76,7 @@ func TestATrialBalanceTakesOffOnlyWhatItsHeadsHadAndItsCutLacks(t *testing.T) {
 
 func TestATrialBalanceTakesANewCutIfNoNodeCanFollowItsFirst(t *testing.T) {
 	l := withChanges(newMarket(t).kv)
-	store, refused := l.kv.(fed), false
+	store, refused := l.feeder.(fed), false
 	follow := store.FollowFunc
 	store.FollowFunc = func(ctx context.Context, req *api.FeedRequest, deliver func(*api.FeedResponse) error) error {
 		if req.Cursor != "" && !refused {
