@@ -145,7 +145,8 @@ type calendar struct {
 	// today is by this machine's clock.
 	today Date
 	// commits has the blocks of entries that nextCommitDate has read.
-	commits map[int64][]commitDate
+	commits  map[int64][]commitDate
+	searched searchedFrom
 }
 
 func (in *history) calendar(ctx context.Context) (*calendar, error) {
@@ -205,12 +206,13 @@ func (c *calendar) dateOf(ctx context.Context, e storedEntry) (Date, error) {
 	case timeOfCommit, timeOfLeg:
 		date = DateOf(e.Time)
 	case timeOfEarlierRelease:
-		next, err := c.nextCommitDate(ctx, e.Seq)
-		if err != nil {
-			return 0, err
+		if date = e.latestDate(); date > earliest {
+			next, err := c.nextCommitDate(ctx, e.Seq)
+			if err != nil {
+				return 0, err
+			}
+			date = min(date, next)
 		}
-		// Unlike the entry's own time, the highest so far never goes back.
-		date = min(DateOf(time.UnixMilli(e.latest)), next)
 		if latest == LastDate {
 			date = min(date, c.today) // No mark bounds it yet, and its poster may have dated it ahead.
 		}
@@ -218,6 +220,9 @@ func (c *calendar) dateOf(ctx context.Context, e storedEntry) (Date, error) {
 	}
 	return min(max(date, earliest), latest), nil
 }
+
+// latestDate dates an entry of an earlier release. Unlike the entry's own time, the highest so far never goes back.
+func (e storedEntry) latestDate() Date { return DateOf(time.UnixMilli(e.latest)) }
 
 // entriesBefore counts the entries that were committed before a day.
 //
@@ -250,6 +255,9 @@ func (c *calendar) isBefore(ctx context.Context, seq int64, day Date) (before bo
 		return true, nil
 	}
 	err = c.in.m.walk(ctx, c.in.scanGroup, c.in.scanArchive, seq, seq, func(e storedEntry) error {
+		if before = e.timing == timeOfEarlierRelease && e.latestDate() < day; before {
+			return nil // The search for the next commit could only make its date earlier.
+		}
 		date, err := c.dateOf(ctx, e)
 		before = date < day
 		return err

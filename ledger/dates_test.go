@@ -11,7 +11,6 @@ import (
 	"pgregory.net/rapid"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 const monday Date = 20_000
@@ -139,7 +138,7 @@ func TestAnEntryOfRelease02IsDatedNoLaterThanTheNextCommit(t *testing.T) {
 	check(t, checkDatesOfRuns(t, 4))
 	check(t, checkDatesOfRuns(t, 3, 1, 2))
 	check(t, checkDatesOfRuns(t, 700, 2))
-	known.Failure(t, "old-entries-dated-late", checkDatesOfRuns(t, 700, 900))
+	check(t, checkDatesOfRuns(t, 700, 900))
 }
 
 func TestAStatementOfAPastDayIsNotFinalOnAFullDisk(t *testing.T) {
@@ -148,5 +147,24 @@ func TestAStatementOfAPastDayIsNotFinalOnAFullDisk(t *testing.T) {
 	s.intercept.Store(new(func(*api.Request) bool { return true }))
 	if got, err := s.ledger(nil).Period(t.Context(), buyer, monday, monday); err != nil || got != (Period{1, 1, false}) {
 		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestAHistoryFromRelease02IsSearchedOnlyOnce(t *testing.T) {
+	t.Parallel()
+	s, requests := newMarket(t), 0
+	l := s.ledger(func(*api.Request) { requests++ })
+	for n := range 5 * datedBlock {
+		postAsOf02(t, l, shop, Posting{ID: fmt.Sprint(n), Time: noonOf(monday)})
+	}
+	cost := func() int {
+		requests = 0
+		for _, err := range l.DatedEntriesAfter(t.Context(), shop, new(Bookmark), 1) {
+			check(t, err)
+		}
+		return requests
+	}
+	if first, second := cost(), cost(); second > first-5 {
+		t.Errorf("dating one entry took %d requests, and then %d", first, second)
 	}
 }
