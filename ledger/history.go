@@ -87,19 +87,22 @@ func (in *history) scanGroup(ctx context.Context, span client.Span, opts client.
 // history, which look like any others.
 func (in *history) scanArchive(ctx context.Context, span client.Span, opts client.ScanOptions) (client.Page, error) {
 	for {
-		before := checkpoint(in.l.checked.get(in.m))
+		before, vetted := checkpoint(in.l.checked.get(in.m)), in.l.vetted.get(in.m)
 		page, err := in.l.kv.Scan(ctx, span, opts)
 		if err != nil {
 			return client.Page{}, err
 		}
 		now, err := in.l.checkedSince(ctx, in.m, sourceOf(page))
-		if err == nil {
+		sound := now == before
+		if cannotWrite(err) {
+			sound, err = in.vet(ctx, vetted, sourceOf(page))
+		} else if err == nil {
 			err = in.lasts(ctx)
 		}
 		if err != nil {
 			return client.Page{}, err
 		}
-		if now == before {
+		if sound {
 			return page, nil
 		}
 	}

@@ -40,6 +40,10 @@ type Ledger struct {
 	holding remembered[bool]
 	// rounds has a round that has been copied, and checked a checkpoint.
 	rounds, checked remembered[int64]
+	// vetted has the archives that were read when no check could be written.
+	vetted remembered[vettedArchive]
+	// undated has the stretches of entries in which none has its time of commit.
+	undated remembered[*undatedBlocks]
 	// checks are those that follow a recovery, by merchant.
 	checks singleflight.Group
 	sweeps sweeps
@@ -116,21 +120,30 @@ func (l *Ledger) Lookup(ctx context.Context, m Merchant, id string) (Entry, erro
 		return Entry{}, err
 	}
 	in := l.history(m)
-	record, err := in.recordOfID(ctx, id)
-	if err != nil {
+	e, why, err := in.lookUp(ctx, id)
+	if cannotWrite(err) {
+		e, why, err = in.lookUpWithoutWriting(ctx, id)
+	}
+	switch {
+	case err != nil:
 		return Entry{}, err
+	case why != "":
+		return Entry{}, fmt.Errorf("%w: %w", ErrNotFound, why.err())
 	}
-	if record.refusal != "" {
-		return Entry{}, fmt.Errorf("%w: %w", ErrNotFound, record.refusal.err())
+	return e, nil
+}
+
+// lookUp returns id's entry, or else its refusal, or else ErrNotFound.
+func (in *history) lookUp(ctx context.Context, id string) (Entry, refusal, error) {
+	record, err := in.recordOfID(ctx, id)
+	if err != nil || record.refusal != "" {
+		return Entry{}, record.refusal, err
 	}
-	e, err := l.entry(ctx, m, record.seq)
+	e, err := in.l.entry(ctx, in.m, record.seq)
 	if err == nil && !record.isReceiptOf(id, e.Entry) {
-		err = m.damaged("ID %q has a receipt for entry %d, which is of another post", id, record.seq)
+		err = in.m.damaged("ID %q has a receipt for entry %d, which is of another post", id, record.seq)
 	}
-	if err != nil {
-		return Entry{}, in.unlessRebuilt(ctx, err)
-	}
-	return e.Entry, nil
+	return e.Entry, "", in.unlessRebuilt(ctx, err)
 }
 
 // recordOfID returns the first answer for id in this history, or ErrNotFound.

@@ -10,7 +10,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func TestARoundFromBeforeARestoreLetsNoPostApplyTwice(t *testing.T) {
@@ -53,16 +52,28 @@ func TestARoundFromBeforeARestoreLetsNoPostApplyTwice(t *testing.T) {
 }
 
 func TestAnArchiveCanBeReadOnFullDisksAfterARestore(t *testing.T) {
-	c := archivedShop(t)
+	c, ctx := archivedShop(t), t.Context()
+	loseWithLateCopies(t, c, Posting{ID: "lost", Amount: 1}, Posting{ID: "lost too", Amount: 1}, payout("lost decline", 1<<40))()
+	postEach(t, c.ledger(), 1, "new", "newer")
+	wantError(t, errorOf(c.ledger().Post(ctx, shop, payout("declined", 1<<40))), ErrDeclined)
+	archiveAll(t, c.ledger())
 	c.recover(&c.group, len(c.group.writes))
 	c.recover(&c.archive, len(c.archive.writes))
 	c.group.store.intercept.Store(new(func(*api.Request) bool { return true }))
 
-	_, err := c.ledger().List(t.Context(), shop, 3)
-	if !errors.Is(err, client.ErrDiskFull) {
-		check(t, err)
+	l := c.ledger()
+	listed, err := l.List(ctx, shop, MaxList)
+	if err != nil || len(listed) != len(datesOf(t, l, shop)) || listed[1].ID != "new" {
+		t.Fatalf("got %v, %v", listed, err)
 	}
-	known.Failure(t, "check-on-a-full-disk", err)
+	if e, err := l.Lookup(ctx, shop, "new"); err != nil || e.Seq != listed[1].Seq {
+		t.Errorf("got %v, %v", e, err)
+	}
+	for _, id := range []string{"lost", "lost decline", "unknown", "declined"} {
+		if _, err := l.Lookup(ctx, shop, id); !errors.Is(err, ErrNotFound) || errors.Is(err, ErrDeclined) != (id == "declined") {
+			t.Errorf("%q got %v", id, err)
+		}
+	}
 }
 
 // An archiver's copies are lost, and its delete arrives in a moment when the disks have room.

@@ -1,6 +1,6 @@
 # After a restore, an archive cannot be read while the disks are full
 
-**Found by** a model, as a lead from reading, and then shown on real processes. It is open, and gives no wrong answer.
+**Found by** a model, as a lead from reading, and then shown on real processes.
 
 ## How it shows
 
@@ -17,8 +17,12 @@ On `DISK_FULL`, a read ran the check without its writes, and the client remember
 The check's first write is what [stops an earlier archiver's deletes](delete-during-a-check.md). Without it, such a delete applied in a moment when the disks had room, and took the only sound copy of an entry.
 The remembered check then vouched for the lost entry with that number. That swaps an error for a wrong answer, so it was undone. `TestAListBetweenFullDisksGivesNoEntryOfALostHistory` keeps the case.
 
-Remembering nothing would mean reading the merchant's whole history for each page. That was not built.
+## Fix
+
+A read that cannot write compares the entries with the group's fingerprint, and remembers that only for the entries which had already left the group. If more have left, it compares again, so a late delete is noticed.
+
+Nothing vouches for the records of IDs in that way. So a lookup looks among the entries themselves, and then in the group's own lists of declines. That costs a read of the account's history for each such lookup, within the caller's deadline, until some call can write.
 
 ## Test
 
-`TestAnArchiveCanBeReadOnFullDisksAfterARestore` in `ledger`, marked `check-on-a-full-disk`.
+`TestAnArchiveCanBeReadOnFullDisksAfterARestore` in `ledger`, which failed before the fix.
