@@ -16,5 +16,5 @@ Only the chosen one was built.
 | One prefix for all its keys | They would all fall in one range and one region |
 | **A suffix inside each merchant's own prefix** | The same ranges and placement as the real merchants, and none of their keys |
 
-The suffix is part of the account's region, as in `east/{00000042~load`. So package `ledger` needs no notion of it, and a file
+The suffix is part of the account's region, as in `east/{00000042~load`. Package `ledger` knows it only to [leave those accounts out of the books](bugs/the-workload-showed-in-the-books.md), and a file
 from `--save` names its accounts in full, which keeps older files readable. It makes each key 15 bytes longer than a real one.

@@ -80,6 +80,10 @@ func (l *Ledger) Open(ctx context.Context, m Merchant, currency string) (Account
 	if err := m.checkListable(); err != nil {
 		return Account{}, err
 	}
+	if m.isInvented() {
+		// With a currency it could take a leg of a real transfer, which no trial balance would count.
+		return Account{}, fmt.Errorf("%w: the region %.100q is reserved for the workload", ErrInvalid, m.Region)
+	}
 	k := m.keys()
 	a, err := l.changeAccount(ctx, m, client.Batch{
 		If: []client.Condition{client.Missing(k.of(currencyKey)), k.head().field(writtenField).Is(client.Less, closedMark)},

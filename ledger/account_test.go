@@ -68,7 +68,7 @@ func TestMerchantsFindsEachAccountOnceAndNothingElse(t *testing.T) {
 	postEach(t, l, 1, "x/{00000007}/balance")
 	check(t, errorOf(l.PostAll(ctx, shop, firstPosts(1000))))
 	check(t, errorOf(l.Archive(ctx, shop, 400)))
-	want := []Merchant{{"east", 0}, shop, {"east/{00000042~load", 42}}
+	want := []Merchant{{"east", 0}, shop, {"east/{00000042~inside", 42}}
 	for number := range uint32(200) {
 		want = append(want, Merchant{"west/EUR", number})
 	}

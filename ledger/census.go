@@ -64,16 +64,17 @@ func (c *headCensus) takeOff(e *FeedEntry) {
 // headReader fills a census. Each of its goroutines hands half of its span to a new one while there is room for more.
 type headReader struct {
 	*Ledger
+	prefix  string
 	census  *headCensus
 	readers *errgroup.Group
 }
 
-// readHeads reads the head of every account in span.
-func (l *Ledger) readHeads(ctx context.Context, span client.Span) (*headCensus, error) {
-	r := headReader{Ledger: l, census: &headCensus{byRegion: map[string][]countedHead{}, currencies: map[string]uint32{}}}
+// readHeads reads the head of every account whose keys start with prefix.
+func (l *Ledger) readHeads(ctx context.Context, prefix string) (*headCensus, error) {
+	r := headReader{Ledger: l, prefix: prefix, census: &headCensus{byRegion: map[string][]countedHead{}, currencies: map[string]uint32{}}}
 	r.readers, ctx = errgroup.WithContext(ctx)
 	r.readers.SetLimit(censusReaders)
-	r.readers.Go(func() error { return r.read(ctx, span) })
+	r.readers.Go(func() error { return r.read(ctx, client.Prefix(prefix)) })
 	err := r.readers.Wait()
 	for _, heads := range r.census.byRegion {
 		slices.SortFunc(heads, func(a, b countedHead) int { return cmp.Compare(a.number, b.number) })
@@ -82,8 +83,8 @@ func (l *Ledger) readHeads(ctx context.Context, span client.Span) (*headCensus, 
 }
 
 func (r headReader) read(ctx context.Context, rest client.Span) error {
-	for rest.End == "" || rest.Start < rest.End {
-		page, err := r.scanOneRange(ctx, rest, client.ScanOptions{MaxKeys: censusPageKeys})
+	for size := censusPageKeys; !isEmpty(rest); {
+		page, err := r.scanOneRange(ctx, rest, client.ScanOptions{MaxKeys: size})
 		if err != nil {
 			return err
 		}
@@ -95,12 +96,21 @@ func (r headReader) read(ctx context.Context, rest client.Span) error {
 			if rest.Start = next; !isAccount {
 				continue
 			}
+			if !m.showsUnder(r.prefix) {
+				continue
+			}
 			if err := r.count(ctx, m, page.KeyValues[i:]); err != nil {
 				return err
 			}
 		}
 		if page.Rest == nil {
 			return nil
+		}
+		// An account's keys are skipped, but other programs' keys have to be read, so pages grow while those last.
+		if rest.Start > page.Rest.Start {
+			size = censusPageKeys
+		} else if len(page.KeyValues) == size {
+			size = min(2*size, pageKeys)
 		}
 		rest.Start = max(rest.Start, page.Rest.Start)
 		if half, worthwhile := secondHalf(rest); worthwhile && r.readers.TryGo(func() error { return r.read(ctx, half) }) {

@@ -61,7 +61,7 @@ func FeedFrom(ctx context.Context, feeder client.Feeder, prefix string, opts cli
 				continue
 			}
 			for _, kv := range event.Change.GetPuts() {
-				if m, isEntry := ownerOfLiveEntry(kv.Key); isEntry && !yield(m.posted(kv, event.Change, prefix), nil) {
+				if m, isEntry := ownerOfLiveEntry(kv.Key); isEntry && m.showsUnder(prefix) && !yield(m.posted(kv, event.Change, prefix), nil) {
 					return
 				}
 			}

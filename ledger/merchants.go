@@ -31,19 +31,19 @@ var ledgerKey = regexp.MustCompile(`^([^}]+?)/\{(\d{8})(?:\}/(?:balance$|currenc
 // as "east/", in the order of their keys. It includes one whose balance is lost while entries
 // remain, so that Reconcile can report it. It may miss one that is opened during the call.
 func (l *Ledger) Merchants(ctx context.Context, prefix string) iter.Seq2[Merchant, error] {
-	return l.merchantsIn(ctx, client.Prefix(prefix))
+	return l.merchantsIn(ctx, prefix, client.Prefix(prefix))
 }
 
 // MerchantsAfter is Merchants, from just after the given one.
 func (l *Ledger) MerchantsAfter(ctx context.Context, prefix string, after Merchant) iter.Seq2[Merchant, error] {
 	span := client.Prefix(prefix)
 	span.Start = max(span.Start, client.Prefix(after.String()).End)
-	return l.merchantsIn(ctx, span)
+	return l.merchantsIn(ctx, prefix, span)
 }
 
 // merchantsIn reads ahead of its caller, since each read may take a round trip to another region.
 // It adds listers only as the listing grows long, so a caller that stops early wastes few reads.
-func (l *Ledger) merchantsIn(ctx context.Context, span client.Span) iter.Seq2[Merchant, error] {
+func (l *Ledger) merchantsIn(ctx context.Context, prefix string, span client.Span) iter.Seq2[Merchant, error] {
 	return func(yield func(Merchant, error) bool) {
 		var running sync.WaitGroup
 		defer running.Wait()
@@ -67,7 +67,7 @@ func (l *Ledger) merchantsIn(ctx context.Context, span client.Span) iter.Seq2[Me
 					return
 				}
 				for _, m := range page.merchants {
-					if !yield(m, nil) {
+					if m.showsUnder(prefix) && !yield(m, nil) {
 						return
 					}
 				}

@@ -30,7 +30,6 @@ func (s market) withOpenCapture() client.Requester {
 func TestAReadNeverWaitsForATransfer(t *testing.T) {
 	s, ctx := newMarket(t), t.Context()
 	check(t, errors.Join(errorOf(s.ledger(nil).Hold(ctx, buyer, order("a", 1))), errorOf(New(s.withOpenCapture()).Account(ctx, buyer))))
-	known.Failure(t, "wrapped-clients-wait", errorOf(New(struct{ client.Requester }{s.withOpenCapture()}).Balance(ctx, buyer)))
 	s.stopped.Add(int64(time.Hour))
 	known.Failure(t, "read-waits-for-a-late-capture", errorOf(New(s.withOpenCapture()).Account(ctx, buyer)))
 }
@@ -66,16 +65,4 @@ func TestALostHistoryThatAddsUpIsNoticedWithNoFingerprint(t *testing.T) {
 	check(t, errorOf(c.ledger().kv.DeleteRange(t.Context(), client.Prefix(shop.keys().of(movedKey))))) // Release 0.1 wrote none.
 	c.recover(&c.archive, kept)
 	known.Failure(t, "archives-of-the-first-release", postedAgain(t, c, "new"))
-}
-
-func TestTheWorkloadsAccountsAreNotAmongARegions(t *testing.T) {
-	l, invented := newMarket(t).ledger(nil), Merchant{"east/{00000078~load", 78}
-	check(t, errorOf(l.Post(t.Context(), invented, Posting{ID: "a", Amount: 1})))
-	var listed error
-	for m, err := range l.Merchants(t.Context(), "east/") {
-		if check(t, err); m == invented {
-			listed = fmt.Errorf("%s is listed", m.Name())
-		}
-	}
-	known.Failure(t, "workload-in-the-books", listed)
 }

@@ -130,7 +130,7 @@ func TestAListingHasEachAccountOnceAndInOrderHoweverTheKeysAreSpread(t *testing.
 				for i, number := 0, uint32(0); i < 100 && number <= MaxMerchant; i, number = i+1, number+1+random.Uint32N(gap) {
 					m := Merchant{region, number}
 					if random.IntN(5) == 0 {
-						m.Region = m.keys().of("~load")
+						m.Region = m.keys().of("~inside")
 					}
 					s.add(m, []int64{0, 3, 3, merchantPageKeys}[random.IntN(4)])
 					all = append(all, m)
@@ -174,6 +174,20 @@ func TestAListingThatStopsEarlyWastesFewReads(t *testing.T) {
 			if needed := int64(100*accounts - 98); s.reads.Load() > 3*needed+listerReads {
 				t.Errorf("%d accounts took %d reads, and needed %d", accounts, s.reads.Load(), needed)
 			}
+		}
+	})
+}
+
+func TestATrialBalancePassesOtherKeysInFewReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &manyRanges{head: []byte("5 0 0 0 0 0")}
+		for n := range 5000 {
+			s.keys = append(s.keys, fmt.Sprintf("cart/%04d", n))
+		}
+		s.add(shop, 3)
+		sum, err := withChanges(client.Through(s.do)).TrialBalance(t.Context(), "")
+		if err != nil || fmt.Sprint(sum.Totals) != "map[EUR:5]" || s.reads.Load() > 20 {
+			t.Errorf("%d reads gave %v, %v", s.reads.Load(), sum.Totals, err)
 		}
 	})
 }

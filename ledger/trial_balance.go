@@ -44,7 +44,7 @@ func (l *Ledger) addUpAtACut(ctx context.Context, prefix string) (TrialBalance, 
 	if err != nil {
 		return TrialBalance{}, err
 	}
-	heads, err := l.readHeads(ctx, client.Prefix(prefix))
+	heads, err := l.readHeads(ctx, prefix)
 	if err == nil {
 		err = l.takeOffLaterEntries(ctx, prefix, cut, heads)
 	}
