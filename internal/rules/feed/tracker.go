@@ -162,6 +162,11 @@ func (t *Tracker) Receive(node ranges.NodeID, resp *api.PullResponse) {
 	}
 	t.latest, s.lead = max(t.latest, clock.Timestamp(resp.Latest)), clock.Timestamp(resp.ClockLead)
 	if t.starting {
+		if ranges.RecoveryEpoch(resp.RecoveryEpoch) > t.cursor.Epoch && t.cursor.Time != 0 {
+			// The time was chosen in a history that has ended. With this epoch, its cursor would pass the override unseen.
+			t.cursor.Time = 0
+			t.subscribeAgain(Present, 0)
+		}
 		t.cursor.Epoch, t.nextStep = max(t.cursor.Epoch, ranges.RecoveryEpoch(resp.RecoveryEpoch)), 0
 	}
 }
