@@ -23,4 +23,28 @@ Independent tests of the clients found these, by a model. Watches had no unit te
 
 **Tests.** `TestOneFailingWatchCancelsNoOther`, `TestAListAcrossRangesHasARevisionThatSkipsNoEvent`, `TestAWatchFindsAnyRevisionThatIsKept`, `TestALargeChangeComesInFragmentsOnlyIfAsked`, `TestAWatchOfARangeThatIsDownHoldsNoOtherUp` and `TestOnlyEtcd3GetsASecondAnswerToARefusedWatch`.
 
-**Open.** The price for lists is `watch-from-a-wide-list`, which `TestAWatchCanStartFromAListAcrossRanges` shows with a scripted history.
+## A second round
+
+Later independent tests and readings, by a model, found these.
+
+| What happened | Cause | Fix and cost |
+|---|---|---|
+| A watch from the header of a `Txn` that changed nothing skipped writes to a compared key | The header left out groups that were only compared, and a failed transaction reports only one group | The node reads each compared group's revision first. That adds a round of reads to a `Txn` across groups that has compares, which was not measured |
+| A watch across groups reported no progress | It had no one revision to report | It reports the least of its ranges' revisions, once a mark has passed their reads. Each report takes two small reads of each range |
+| A watch that wanted no deletes was cancelled by a large one | The filter was applied too late | It ignores deleted spans |
+| Each resumed watch of a range that was down delayed the client's next by 2 s | Each waited anew for the present revision | A stream's wait halves with each timeout, so any number take 4 s in all. The first 2 s remain, since a shorter wait would give a far range's watch an old header |
+| A watch of one quiet key died at its first reconnection | It looked in the history for a write that was older | A key that exists has had no event since its own revision, so one read shows all that the watch has missed |
+
+Their tests are `TestATxnThatChangesNothingHasARevisionThatSkipsNoEventOfAComparedKey`, `TestAWatchAcrossGroupsReportsProgress`, `TestALargeDeleteDoesNotCancelAWatchThatWantsNoDeletes`, `TestManyResumedWatchesOfARangeThatIsDownDelayTheNextLittle` and `TestAWatchOfOneKeyThatExistsResumesWithNoHistory`.
+
+## What is open
+
+A watch of a span or of a missing key cannot learn of a delete from a read, so it keeps `quiet-watch-is-compacted`, which `TestAWatchOfAQuietKeyResumes` shows.
+
+The price for lists is `watch-from-a-wide-list`, which `TestAWatchCanStartFromAListAcrossRanges` shows with a scripted history. The gateway alone cannot fix it. Beside an idle range, a list from a second ago and one from a day ago have the same header.
+Replaying the kept history is right for the first, and skips events in silence for the second. Remembering recent lists does not tell them apart either, since a client may list at one node and watch at another.
+
+So the idle range's revision has to move. Two ways were weighed on paper, and neither has been built:
+
+- Give each write a revision of at least its timestamp, and a list the least time that its ranges have closed. That would also end the quiet watch's bug. But a recovery restarts revisions from its epoch, which is a wall time, so after a step of the clocks it could reuse the revisions of lost writes. The search of the history also relies on revisions that have no gaps.
+- Have a list raise its idle ranges' revisions by a logged write. A reader could then cause writes, and a list would need disk space.

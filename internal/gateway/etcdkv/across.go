@@ -3,11 +3,13 @@ package etcdkv
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/gateway/router"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
@@ -20,6 +22,11 @@ func (s *service) txnAcrossGroups(ctx context.Context, r *pb.TxnRequest, divided
 		ctx, cancel = context.WithTimeout(ctx, router.DefaultTimeout)
 		defer cancel()
 	}
+	// A transaction that fails gives only one group's revision, and a read after it could be past a later write.
+	compared, err := s.getEach(ctx, comparedKeys(r))
+	if err != nil {
+		return nil, err
+	}
 	joined := divided.Run(func(t *api.Transaction) *api.Response {
 		resp, err := s.backend.Do(ctx, &api.Request{Batch: router.Transacting(t)})
 		if err != nil {
@@ -30,7 +37,7 @@ func (s *service) txnAcrossGroups(ctx context.Context, r *pb.TxnRequest, divided
 	if joined.Error != nil {
 		return nil, failure(joined.Error)
 	}
-	resp, requests := &pb.TxnResponse{Header: s.header(joined.Revision), Succeeded: joined.Result.Succeeded}, r.Failure
+	resp, requests := &pb.TxnResponse{Header: s.header(earliest(joined.Revision, horizonOf(compared).revision)), Succeeded: joined.Result.Succeeded}, r.Failure
 	if resp.Succeeded {
 		requests = r.Success
 	}
@@ -50,6 +57,15 @@ func (s *service) txnAcrossGroups(ctx context.Context, r *pb.TxnRequest, divided
 	// Clients take the header of a write for its keys' new revision.
 	resp.Header.Revision = cmp.Or(written, resp.Header.Revision)
 	return resp, nil
+}
+
+// comparedKeys returns one key of each group that r compares.
+func comparedKeys(r *pb.TxnRequest) [][]byte {
+	byGroup := map[string][]byte{}
+	for _, c := range r.Compare {
+		byGroup[string(keys.Group(c.Key))] = c.Key
+	}
+	return slices.Collect(maps.Values(byGroup))
 }
 
 func changedKeys(txn *pb.TxnResponse) bool {

@@ -26,6 +26,27 @@ const createTimeout = 15 * time.Second
 // resumeTimeout is how long a watch that names a revision waits to be answered with the present one.
 const resumeTimeout = 2 * time.Second
 
+// timeouts counts a stream's resumed watches that have waited in vain, since the first of them.
+type timeouts struct {
+	count int
+	since time.Time
+}
+
+// patience halves with each, so however many watches are of ranges that are down, they delay the
+// stream's others by twice resumeTimeout at most. It comes back once a failover would be over.
+func (t *timeouts) patience() time.Duration {
+	if time.Since(t.since) > createTimeout {
+		t.count = 0
+	}
+	return resumeTimeout >> t.count
+}
+
+func (t *timeouts) note() {
+	if t.count++; t.count == 1 {
+		t.since = time.Now()
+	}
+}
+
 // compactedError means that a watch cannot list some events. Clients then read the keys again.
 type compactedError struct {
 	// next is a revision from which it could.
@@ -53,8 +74,8 @@ type watch struct {
 
 	progressWanted atomic.Bool
 	progressAt     time.Time
-	// progress is a read whose revision can be reported once a mark has passed its timestamp, or nil.
-	progress *api.Response
+	// progress can be reported once a mark has passed its timestamp. It is nil if no report is due.
+	progress *horizon
 }
 
 func (w *watch) run(ctx context.Context) error {
@@ -66,7 +87,7 @@ func (w *watch) run(ctx context.Context) error {
 		return err
 	}
 	// This read sees every change up to the mark, so the feed has all those after its revision.
-	now, err := w.readRevision(ctx)
+	now, err := w.get(ctx, w.span.Start)
 	if err != nil {
 		return err
 	}
@@ -79,7 +100,7 @@ func (w *watch) run(ctx context.Context) error {
 	}
 
 	req := &api.FeedRequest{Start: w.span.Start, End: w.span.End, InOrder: true, Cursor: mark.Cursor}
-	if w.oneGroup && w.next <= now.Revision {
+	if w.oneGroup && w.next <= now.Revision && !w.resumeFromRead(now) {
 		req.Cursor, err = w.lookBack(ctx, mark, now)
 	}
 	if err == nil {
@@ -111,9 +132,13 @@ func (w *watch) begin(ctx context.Context) (*api.FeedMark, error) {
 	if _, err := w.firstMark(over); err != nil && status.Code(err) != codes.Canceled {
 		return nil, err
 	}
-	limited, cancel := context.WithTimeout(ctx, resumeTimeout)
+	limited, cancel := context.WithTimeout(ctx, w.timeouts.patience())
 	defer cancel()
-	switch now, err := w.readRevision(limited); {
+	now, err := w.get(limited, w.span.Start)
+	if limited.Err() != nil && err != nil {
+		w.timeouts.note()
+	}
+	switch {
 	case status.Code(err) == codes.FailedPrecondition:
 		return nil, err
 	case err == nil && !isFromNode(ctx):
@@ -153,8 +178,23 @@ func (w *watch) check() error {
 	return nil
 }
 
-func (w *watch) readRevision(ctx context.Context) (*api.Response, error) {
-	return w.service.run(ctx, &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Get{Get: &api.Get{Key: w.span.Start}}}}})
+// resumeFromRead reports whether a read shows all that a watch of one key has missed, and sends that.
+// A key that exists has had no event since its own revision, so such a watch needs no history.
+func (w *watch) resumeFromRead(now *api.Response) bool {
+	results := now.Result.GetResults()
+	if len(w.request.RangeEnd) > 0 || len(results) == 0 || len(results[0].Kvs) == 0 {
+		return false
+	}
+	// A key from before a recovery may have been taken back, or restored.
+	written := results[0].Kvs[0].ModRevision
+	if written > w.next || written <= int64(now.RecoveryEpoch) {
+		return false
+	}
+	if written == w.next {
+		w.sendEvents(written, w.eventsOf(&api.Change{Writes: results[0].Kvs}))
+		w.next++
+	}
+	return true
 }
 
 func (w *watch) deliver(ctx context.Context, resp *api.FeedResponse) error {
@@ -164,13 +204,13 @@ func (w *watch) deliver(ctx context.Context, resp *api.FeedResponse) error {
 		case change.LostKeysChanged && change.Revision >= w.next-1:
 			return compactedError{change.Revision + 1, "an operator has changed which keys are lost"}
 		case change.Revision < w.next:
-		case len(change.DeletedSpans) > 0:
+		case len(change.DeletedSpans) > 0 && !slices.Contains(w.request.Filters, pb.WatchCreateRequest_NODELETE):
 			return compactedError{change.Revision + 1, "a delete of over 256 keys does not list them"}
 		default:
 			w.sendEvents(change.Revision, w.eventsOf(change))
 		}
 	}
-	if resp.Mark != nil && w.oneGroup {
+	if resp.Mark != nil {
 		w.reportProgress(ctx, resp.Mark)
 	}
 	return nil
@@ -217,14 +257,20 @@ func (w *watch) eventsOf(change *api.Change) (events []*mvccpb.Event) {
 func (w *watch) reportProgress(ctx context.Context, mark *api.FeedMark) {
 	due := w.request.ProgressNotify && time.Now().After(w.progressAt)
 	if w.progress == nil && (w.progressWanted.Swap(false) || due) {
-		w.progress, _ = w.readRevision(ctx) // etcd too may leave a request for progress unanswered.
+		w.progress, _ = w.readHorizon(ctx, w.span) // etcd too may leave a request for progress unanswered.
 		w.progressAt = time.Now().Add(progressEvery)
 	}
-	if w.progress == nil || mark.Time < w.progress.Timestamp {
+	if w.progress == nil || mark.Time < w.progress.timestamp {
 		return
 	}
+	// Across groups, an event's revision says nothing of the other groups.
+	reached := w.progress.revision
+	if w.progress = nil; w.oneGroup {
+		w.revision = max(w.revision, reached)
+		reached = w.revision
+	}
 	// A lower revision would make a client that resumes repeat events, or ask for some that it never wanted.
-	if w.revision, w.progress = max(w.revision, w.progress.Revision), nil; w.revision >= w.next-1 {
-		w.send(&pb.WatchResponse{Header: w.header(w.revision), WatchId: w.id})
+	if reached >= w.next-1 {
+		w.send(&pb.WatchResponse{Header: w.header(reached), WatchId: w.id})
 	}
 }

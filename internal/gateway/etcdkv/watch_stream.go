@@ -37,6 +37,8 @@ type watchStream struct {
 	// fail ends the call.
 	fail context.CancelCauseFunc
 	work sync.WaitGroup
+	// timeouts belongs to the watch that is being created.
+	timeouts timeouts
 
 	sending sync.Mutex
 	mu      sync.Mutex

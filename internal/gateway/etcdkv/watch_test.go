@@ -40,6 +40,9 @@ func (quietRange) Do(ctx context.Context, req *api.Request) (*api.Response, erro
 	case "down":
 		<-ctx.Done()
 		return &api.Response{Error: &api.Error{Code: api.Code_CODE_UNAVAILABLE}}, nil
+	case "set":
+		found := &api.BatchResult{Results: []*api.OpResult{{Kvs: []*api.KeyValue{{Key: []byte("set"), CreateRevision: 2, ModRevision: 5, Version: 2}}}}}
+		return &api.Response{Result: found, Revision: lastRevision, Timestamp: int64(present)}, nil
 	case "lost":
 		return &api.Response{Error: &api.Error{Code: api.Code_CODE_KEYS_LOST, Message: "the keys are lost"}}, nil
 	}
@@ -200,16 +203,58 @@ func TestAWatchOfAQuietKeyResumes(t *testing.T) {
 }
 
 func TestAWatchAcrossGroupsReportsProgress(t *testing.T) {
+	for name, listed := range map[string][]string{"known": {"m"}, "not yet in the directory": nil} {
+		c, s := newFake(nil, "a", "z")
+		c.edges, c.listed = []string{"m"}, listed
+		c.rewrite("a")
+		call := new(watchCall)
+		w := &watch{watchStream: &watchStream{watches: watches{service: s}, stream: call}, request: &pb.WatchCreateRequest{Key: first, RangeEnd: noEnd, ProgressNotify: true}}
+		if err := errors.Join(w.check(), w.deliver(t.Context(), &api.FeedResponse{Mark: &api.FeedMark{Time: int64(present)}})); err != nil {
+			t.Fatal(err)
+		}
+		if len(call.responses) != len(listed) || listed != nil && call.responses[0].Header.Revision != c.records["z"].ModRevision {
+			t.Errorf("with the quiet range %s, a mark gave %v", name, call.responses)
+		}
+	}
+}
+
+func TestALargeDeleteDoesNotCancelAWatchThatWantsNoDeletes(t *testing.T) {
 	call := new(watchCall)
-	w := &watch{watchStream: &watchStream{watches: watches{service: &service{backend: quietRange{}}}, stream: call}, request: &pb.WatchCreateRequest{ProgressNotify: true}}
-	if err := w.deliver(t.Context(), &api.FeedResponse{Mark: &api.FeedMark{Time: int64(present)}}); err != nil {
-		t.Fatal(err)
+	request := &pb.WatchCreateRequest{Filters: []pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NODELETE}}
+	w := &watch{watchStream: &watchStream{watches: watches{service: new(service)}, stream: call}, request: request}
+	change := &api.Change{DeletedSpans: []*api.KeySpan{{}}, Writes: []*api.KeyValue{{Key: first, Version: 1}}}
+	if err := w.deliver(t.Context(), &api.FeedResponse{Changes: []*api.Change{change}}); err != nil || len(call.responses) != 1 {
+		t.Errorf("it gave %v, and ended with %v", call.responses, err)
 	}
-	var bug error
-	if len(call.responses) == 0 {
-		bug = errors.New("a mark gave no report of progress")
+}
+
+func TestManyResumedWatchesOfARangeThatIsDownDelayTheNextLittle(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		creates := slices.Repeat([]*pb.WatchCreateRequest{{Key: []byte("down"), StartRevision: 3}}, 50)
+		call := quietRange{kept: time.Hour}.watch(t.Context(), append(creates, &pb.WatchCreateRequest{Key: []byte("a")})...)
+		time.Sleep(time.Second)
+		if synctest.Wait(); len(call.responses) != len(creates)+1 {
+			t.Errorf("after 4 s, %d watches had been answered", len(call.responses))
+		}
+	})
+}
+
+func TestAWatchOfOneKeyThatExistsResumesWithNoHistory(t *testing.T) {
+	for name, test := range map[string]struct {
+		from, events int
+		compacted    bool
+	}{
+		"after its last write":  {from: 6},
+		"at its last write":     {from: 5, events: 1},
+		"before its last write": {from: 4, compacted: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			call := quietRange{written: 2 * time.Hour, kept: time.Hour}.watch(t.Context(), &pb.WatchCreateRequest{Key: []byte("set"), StartRevision: int64(test.from)})
+			if last := call.responses[len(call.responses)-1]; len(call.responses) > 2 || len(last.Events) != test.events || last.Canceled != test.compacted {
+				t.Errorf("a watch from %s gave %v", name, call.responses)
+			}
+		})
 	}
-	known.Failure(t, "no-progress-across-groups", bug)
 }
 
 func TestAWatchOfLostKeysIsRefusedAlone(t *testing.T) {
