@@ -159,16 +159,23 @@ func (t *baseTaker) take(ctx context.Context, number int) (err error) {
 type baseHelper struct {
 	*follower
 	running *sync.WaitGroup
-	// joined is the number of the latest base that it has joined, and abandon stops its work on that.
+	// joined is the number of the unfinished base that it has joined, or zero, and abandon stops its work on that.
 	joined  int
 	abandon func()
 }
 
 func (h *baseHelper) tend(ctx context.Context) error {
 	events, err := h.readCatalog(ctx)
-	number := lastOf(events.began)
-	if err != nil || number <= max(h.joined, lastOf(events.finished)) {
+	if err != nil {
 		return err
+	}
+	// Shard 0 gives a number out again if the storage has lost its latest events.
+	number := lastOf(events.began)
+	if number <= lastOf(events.finished) {
+		h.joined = 0
+		return nil
+	} else if number == h.joined {
+		return nil
 	}
 	// Shard 0 may have died during the last one, and started again.
 	if h.abandon != nil {

@@ -38,7 +38,7 @@ func (f *follower) prune(ctx context.Context, events catalog, now time.Time) err
 }
 
 // oldestNeeded returns the newest base that a restore could have used Keep ago, and still can. It is zero if there is none.
-// To be finished is not enough, since the log may never pass the base.
+// To be finished is not enough, since the log may never pass the base, and any of its bytes may have been damaged.
 func (f *follower) oldestNeeded(ctx context.Context, now time.Time) (base, error) {
 	if f.opts.Keep == 0 {
 		return base{}, nil
@@ -48,13 +48,18 @@ func (f *follower) oldestNeeded(ctx context.Context, now time.Time) (base, error
 		return base{}, err
 	}
 	since := now.Add(-f.opts.Keep)
-	for _, r := range slices.Backward(s.reaches) {
+	for i, r := range slices.Backward(s.reaches) {
 		if r.To.IsZero() || r.From.After(since) || r.base.Finished.After(since) {
 			continue
 		}
-		if err := f.checkBaseExists(ctx, r.base); !isLoss(err) {
+		if i == 0 {
+			return r.base, nil // It takes the place of no other.
+		}
+		_, err := s.checkBase(ctx, r.base, Options{Parallel: f.opts.Parallel}, new(Progress))
+		if err == nil || ctx.Err() != nil || mayPass(err) {
 			return r.base, err
 		}
+		f.opts.Logger.Error("a base is damaged, so the one before it is kept", "base", r.base.Number, "reason", err)
 	}
 	return base{}, nil
 }

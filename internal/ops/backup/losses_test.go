@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -112,6 +114,7 @@ func TestAnUploadThatArrivesLateIsNoRival(t *testing.T) {
 func TestPruningKeepsTheLastBaseThatCanBeRestored(t *testing.T) {
 	for name, spoil := range map[string]func(sketch) error{
 		"the log never passed the next": func(s sketch) error { return s.events().Put(t.Context(), fmt.Sprintf(restartFormat, 1, 7), nil) },
+		"the next is damaged":           func(s sketch) error { return os.Truncate(s.store.Folder(baseName(3)).Path(dataName(0)), 10) },
 		"the next has lost a file":      func(s sketch) error { return s.store.Folder(baseName(3)).Remove(t.Context(), dataName(0)) },
 	} {
 		s := newSketch(t)
@@ -125,6 +128,28 @@ func TestPruningKeepsTheLastBaseThatCanBeRestored(t *testing.T) {
 			t.Errorf("when %s, it left %v", name, left)
 		}
 	}
+}
+
+func TestAShardJoinsABaseWhoseNumberIsGivenOutAgain(t *testing.T) {
+	s := newSketch(t)
+	var log strings.Builder
+	h := &baseHelper{follower: s.follower(), running: new(sync.WaitGroup), joined: 7}
+	h.opts.Logger, h.opts.Shard = slog.New(slog.NewTextHandler(&log, nil)), Shard{1, 2}
+	expectJoins := func(when string, want int) {
+		t.Helper()
+		s.check(h.tend(t.Context()))
+		h.running.Wait()
+		if got := strings.Count(log.String(), "taking a base"); got != want {
+			t.Errorf("%s, it has joined %d times, want %d", when, got, want)
+		}
+	}
+	expectJoins("after the loss of later bases", 1)
+	expectJoins("with nothing new", 1)
+	finished := fmt.Sprintf(finishedFormat, 4)
+	s.check(s.events().Put(t.Context(), finished, nil))
+	expectJoins("once the base has finished", 1)
+	s.check(s.events().Remove(t.Context(), finished))
+	expectJoins("once it has begun again", 2)
 }
 
 func TestNoManifestStaysWithoutItsFiles(t *testing.T) {

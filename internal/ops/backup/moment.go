@@ -77,15 +77,21 @@ func mayPass(err error) bool {
 	return unread && !errors.Is(err, fs.ErrNotExist)
 }
 
+// checkBase reads every byte of a base, or of the share of opts.Shard.
+func (s *survey) checkBase(ctx context.Context, b base, opts Options, progress *Progress) (*Verified, error) {
+	v, err := s.openBase(ctx, b, opts.Shard)
+	if err != nil {
+		return nil, err
+	}
+	return v, v.checkPieces(ctx, opts, progress)
+}
+
 func (s *survey) checkReach(ctx context.Context, i int, opts Options, progress *Progress) error {
 	r := s.reaches[i]
 	if r.damage != nil {
 		return r.damage
 	}
-	v, err := s.openBase(ctx, r.base, opts.Shard)
-	if err == nil {
-		err = v.checkPieces(ctx, opts, progress)
-	}
+	v, err := s.checkBase(ctx, r.base, opts, progress)
 	if err != nil {
 		return err
 	}
