@@ -299,8 +299,10 @@ type RestoreSource struct {
 	BeganUnixNanos int64 `protobuf:"varint,4,opt,name=began_unix_nanos,json=beganUnixNanos,proto3" json:"began_unix_nanos,omitempty"`
 	// Every request ID whose write is in the backup is from before this time, or its instant.
 	IdsBeforeUnixNanos int64 `protobuf:"varint,5,opt,name=ids_before_unix_nanos,json=idsBeforeUnixNanos,proto3" json:"ids_before_unix_nanos,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The cluster that was backed up.
+	ClusterId     string `protobuf:"bytes,6,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreSource) Reset() {
@@ -366,6 +368,13 @@ func (x *RestoreSource) GetIdsBeforeUnixNanos() int64 {
 		return x.IdsBeforeUnixNanos
 	}
 	return 0
+}
+
+func (x *RestoreSource) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 // PlacementPolicy says where the ranges under a prefix belong. The longest
@@ -3701,13 +3710,15 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"roundTrips\x12\x14\n" +
 	"\x05nodes\x18\x04 \x01(\rR\x05nodes\x127\n" +
 	"\arestore\x18\x05 \x01(\v2\x1d.leasekeeper.v1.RestoreSourceR\arestore\x12\x17\n" +
-	"\adry_run\x18\x06 \x01(\bR\x06dryRun\"\xcf\x01\n" +
+	"\adry_run\x18\x06 \x01(\bR\x06dryRun\"\xee\x01\n" +
 	"\rRestoreSource\x12\x1b\n" +
 	"\tbackup_id\x18\x01 \x01(\tR\bbackupId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x03R\brevision\x12(\n" +
 	"\x10taken_unix_nanos\x18\x03 \x01(\x03R\x0etakenUnixNanos\x12(\n" +
 	"\x10began_unix_nanos\x18\x04 \x01(\x03R\x0ebeganUnixNanos\x121\n" +
-	"\x15ids_before_unix_nanos\x18\x05 \x01(\x03R\x12idsBeforeUnixNanos\"C\n" +
+	"\x15ids_before_unix_nanos\x18\x05 \x01(\x03R\x12idsBeforeUnixNanos\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x06 \x01(\tR\tclusterId\"C\n" +
 	"\x0fPlacementPolicy\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x18\n" +
 	"\aregions\x18\x02 \x03(\tR\aregions\"C\n" +

@@ -79,6 +79,8 @@ type DescribeResponse struct {
 	Cached bool `protobuf:"varint,5,opt,name=cached,proto3" json:"cached,omitempty"`
 	// The address of every node that may be running.
 	Members map[uint32]string `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The cluster of which restored_from was a backup. A restore records it only since release 0.4.
+	RestoredFromCluster string `protobuf:"bytes,7,opt,name=restored_from_cluster,json=restoredFromCluster,proto3" json:"restored_from_cluster,omitempty"`
 	// The keys of the certificates that have been revoked.
 	Revoked       []*RevokedKey `protobuf:"bytes,95,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -155,6 +157,13 @@ func (x *DescribeResponse) GetMembers() map[uint32]string {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *DescribeResponse) GetRestoredFromCluster() string {
+	if x != nil {
+		return x.RestoredFromCluster
+	}
+	return ""
 }
 
 func (x *DescribeResponse) GetRevoked() []*RevokedKey {
@@ -1530,7 +1539,7 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x1bleasekeeper/v1/backup.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/admin.proto\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\x1a\x1dleasekeeper/v1/security.proto\"4\n" +
 	"\x0fDescribeRequest\x12!\n" +
-	"\fallow_cached\x18\x01 \x01(\bR\vallowCached\"\x82\x03\n" +
+	"\fallow_cached\x18\x01 \x01(\bR\vallowCached\"\xb6\x03\n" +
 	"\x10DescribeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x129\n" +
@@ -1538,7 +1547,8 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\rrestored_from\x18\x03 \x01(\tR\frestoredFrom\x12\x1c\n" +
 	"\trestoring\x18\x04 \x01(\bR\trestoring\x12\x16\n" +
 	"\x06cached\x18\x05 \x01(\bR\x06cached\x12G\n" +
-	"\amembers\x18\x06 \x03(\v2-.leasekeeper.v1.DescribeResponse.MembersEntryR\amembers\x124\n" +
+	"\amembers\x18\x06 \x03(\v2-.leasekeeper.v1.DescribeResponse.MembersEntryR\amembers\x122\n" +
+	"\x15restored_from_cluster\x18\a \x01(\tR\x13restoredFromCluster\x124\n" +
 	"\arevoked\x18_ \x03(\v2\x1a.leasekeeper.v1.RevokedKeyR\arevoked\x1a:\n" +
 	"\fMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

@@ -1168,9 +1168,12 @@ type LossChange struct {
 	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// The keys become lost, which only a range that is being restored allows. Otherwise they are
 	// lost no longer: the import stores those of its keys that were, and the rest are absent.
-	Lost          bool `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lost bool `protobuf:"varint,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	// The keys are from a backup, which has no request IDs. All those of its writes are from before this
+	// time, in Unix nanoseconds, so the range refuses earlier ones from now on.
+	IdsBeforeUnixNanos int64 `protobuf:"varint,4,opt,name=ids_before_unix_nanos,json=idsBeforeUnixNanos,proto3" json:"ids_before_unix_nanos,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LossChange) Reset() {
@@ -1222,6 +1225,13 @@ func (x *LossChange) GetLost() bool {
 		return x.Lost
 	}
 	return false
+}
+
+func (x *LossChange) GetIdsBeforeUnixNanos() int64 {
+	if x != nil {
+		return x.IdsBeforeUnixNanos
+	}
+	return 0
 }
 
 // LostSpan is lost keys, from start up to end. An empty end has no limit.
@@ -2406,12 +2416,13 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\n" +
 	"PartRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record\"H\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"{\n" +
 	"\n" +
 	"LossChange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x12\n" +
-	"\x04lost\x18\x03 \x01(\bR\x04lost\"2\n" +
+	"\x04lost\x18\x03 \x01(\bR\x04lost\x121\n" +
+	"\x15ids_before_unix_nanos\x18\x04 \x01(\x03R\x12idsBeforeUnixNanos\"2\n" +
 	"\bLostSpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"p\n" +

@@ -1000,6 +1000,11 @@ func (m *LossChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IdsBeforeUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdsBeforeUnixNanos))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Lost {
 		i--
 		if m.Lost {
@@ -2433,6 +2438,9 @@ func (m *LossChange) SizeVT() (n int) {
 	}
 	if m.Lost {
 		n += 2
+	}
+	if m.IdsBeforeUnixNanos != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdsBeforeUnixNanos))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5040,6 +5048,25 @@ func (m *LossChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Lost = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdsBeforeUnixNanos", wireType)
+			}
+			m.IdsBeforeUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdsBeforeUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9741,6 +9768,25 @@ func (m *LossChange) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Lost = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IdsBeforeUnixNanos", wireType)
+			}
+			m.IdsBeforeUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IdsBeforeUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

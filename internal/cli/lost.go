@@ -123,9 +123,10 @@ func newLostReleaseCommand() *cobra.Command {
 absent, so a ledger there shows a balance of 0 and takes old posts again. That
 cannot be undone, and 'lost restore' no longer fills them. No other key changes.
 
+An account's prefix has no closing brace, so that it covers the archive too.
 Without --confirm it only shows what it would release.`,
-		Example: `  leasekeeper lost release --addr 127.0.0.1:7001 --prefix 'east/{00000042}'
-  leasekeeper lost release --prefix 'east/{00000042}' --confirm`,
+		Example: `  leasekeeper lost release --addr 127.0.0.1:7001 --prefix 'east/{00000042'
+  leasekeeper lost release --prefix 'east/{00000042' --confirm`,
 		Args: arguments(0, 0),
 	}
 	flags, confirm := addLossFlags(cmd)
@@ -187,7 +188,7 @@ Without --confirm it only checks the backup, and shows what it would restore.`,
 		Args: arguments(1, 1),
 	}
 	flags, confirm := addLossFlags(cmd)
-	mixed := cmd.Flags().Bool("mixed-moments", false, "restore part of a key group, whose other keys may be from a later moment, or use a backup that version 0.1 made")
+	mixed := cmd.Flags().Bool("mixed-moments", false, "restore part of a key group, whose other keys may be from a later moment, leave out the transactions that a partial backup cannot decide, or use a backup that version 0.1 made")
 	foreign := cmd.Flags().Bool("other-cluster", false, "use a backup of a cluster that this one was not restored from")
 	explicit(cmd.Flags(), "mixed-moments", "other-cluster")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -211,6 +212,7 @@ Without --confirm it only checks the backup, and shows what it would restore.`,
 		if err != nil {
 			return fmt.Errorf("%w\nNothing was changed", err)
 		}
+		settleUndecided(cmd, source, *mixed)
 		left := keys.NewSet(spansOf(lost)...)
 		known := source.Knows(left)
 		for _, span := range known.Spans() {
@@ -237,7 +239,7 @@ func refuseForeign(cmd *cobra.Command, source *backup.Verified, opts backup.Opti
 	if foreign, err := source.IsForeign(cmd.Context(), opts); !foreign {
 		return err
 	}
-	return fmt.Errorf("the backup is of another cluster, %s: name a backup of this one, or add --other-cluster to use it all the same", safeLines(source.Cluster))
+	return fmt.Errorf("the backup is of another cluster, %s: name a backup of this one or of the one that it was restored from, or add --other-cluster to use it all the same", safeLines(source.Cluster))
 }
 
 func refuseMixed(cmd *cobra.Command, source *backup.Verified, wanted *keys.Set, opts backup.Options) error {

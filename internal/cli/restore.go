@@ -44,7 +44,7 @@ before the cluster is created, run them all with --check first.
 	check := cmd.Flags().Bool("check", false, "only check the backup, with no cluster")
 	noPlacement := cmd.Flags().Bool("no-placement", false, "leave out the placement policies, for a cluster with other regions")
 	partial := cmd.Flags().Bool("partial", false, "restore a partial backup, whose missing keys will be unavailable")
-	mixed := cmd.Flags().Bool("mixed-moments", false, "restore a backup that version 0.1 made, whose ranges are from different moments")
+	mixed := cmd.Flags().Bool("mixed-moments", false, "restore a backup that version 0.1 made, whose ranges are from different moments, or leave out the transactions that a partial backup cannot decide")
 	revoked := cmd.Flags().StringArray("revoked", nil, "also apply the revocations that 'cert revoke' saved in this `DIR` (can be repeated)")
 	var at momentFlag
 	cmd.Flags().Var(&at, "at", "restore a continuous backup as it was at this time, such as 2027-01-08T14:30:00Z")
@@ -76,6 +76,7 @@ before the cluster is created, run them all with --check first.
 		}
 		defer source.Close()
 		printCaveats(cmd, source.Manifest)
+		settleUndecided(cmd, source, *mixed)
 		if *check {
 			result := newRestoreResult(source, source.Cluster, began)
 			return printResult(cmd, result, func(w io.Writer) {
@@ -141,4 +142,21 @@ func newRestoreResult(source *backup.Verified, cluster string, began time.Time) 
 	result := newBackupResult(source.Manifest, cluster, began)
 	result.Keys, result.Bytes = source.Size()
 	return result
+}
+
+// settleUndecided names the transactions whose outcomes a partial backup lacks, and leaves them out of it if asked to.
+func settleUndecided(cmd *cobra.Command, source *backup.Verified, leaveOut bool) {
+	if len(source.Undecided) == 0 {
+		return
+	}
+	cmd.PrintErrln("Only the missing ranges know whether these transactions committed:")
+	for _, r := range source.Undecided {
+		cmd.PrintErrf("  in key group %q, one of %s among %q\n", r.Group, time.UnixMilli(r.BeganUnixMilli).UTC().Format(backup.TimeLayout), r.Groups)
+	}
+	if leaveOut {
+		source.Undecided = nil
+		cmd.PrintErrln("They are left out. Repeat those that had succeeded.")
+		return
+	}
+	cmd.PrintErrln("Those key groups therefore count as lost. 'leasekeeper lost restore --mixed-moments' restores them from this backup, without those transactions.")
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
 	"tallybrook.example/leasekeeper/internal/cluster/formation"
 	"tallybrook.example/leasekeeper/internal/gateway/etcdkv"
@@ -144,6 +145,9 @@ func (l *lobby) Init(stream api.Admin_InitServer) error {
 		}
 		layout := bootstrap.LayoutFromProto(req)
 		layout.Version = commonVersion(waiting)
+		if layout.Version < version.V4 {
+			layout.Source.Cluster = "" // Earlier releases would leave it out of their replicas of the placement range.
+		}
 		if layout.Source.Backup != "" {
 			now := l.process.cfg.Clock.Now().Wall
 			layout.Source.Planned, layout.Source.Began = bootstrap.PlanTime(req.GetRestore(), now), bootstrap.RestoreTime(req.GetRestore(), now)

@@ -117,6 +117,44 @@ func TestKeysThatARecoveryDropsAreLostIfTheVersionAllows(t *testing.T) {
 	}
 }
 
+func TestRestoredKeysBringTheBoundOfTheirRequestIDs(t *testing.T) {
+	const applies, tooOld = "absent", "CODE_ID_TOO_OLD"
+	for name, tc := range map[string]struct {
+		gate          version.Cluster
+		bound, id     time.Duration
+		refill, write string
+	}{
+		"an ID that was dated ahead":         {version.V4, 5 * time.Minute, 4 * time.Minute, applies, tooOld},
+		"a new ID":                           {version.V4, -time.Second, 0, applies, applies},
+		"a bound from a wrong clock":         {version.V4, time.Hour, time.Second, applies, applies},
+		"a recent backup, before finalizing": {version.V3, 5 * time.Minute, 4 * time.Minute, "CODE_INVALID", keysLost},
+		"an old backup, before finalizing":   {version.V3, -11 * time.Minute, 0, applies, applies},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, holder := newClusterAt(t, tc.gate, replica.State{Applied: replica.Origin, Importing: true}, func(*node) {}, voters(3)...)
+			c.result(holder.changeLoss("b", "y", true))
+			id := &api.RequestID{UnixMilli: c.now.Wall.Add(tc.id).UnixMilli(), Nonce: make([]byte, 16)}
+			refill := &api.Import{Loss: &api.LossChange{Start: []byte("c"), End: []byte("d"), IdsBeforeUnixNanos: int64(c.now.Wall.Add(tc.bound))}}
+			if got := c.outcome(holder.submit(id, &api.Op{Op: &api.Op_Import{Import: refill}})); got != tc.refill {
+				t.Errorf("the refill got %s, want %s", got, tc.refill)
+			}
+			write := &api.Op{Op: &api.Op_Add{Add: &api.Add{Key: []byte("c"), Delta: 5}}}
+			if got := c.outcome(holder.submit(id, write)); got != tc.write {
+				t.Errorf("the write got %s, want %s", got, tc.write)
+			}
+			first := holder
+			first.muted, first.deaf = true, true
+			c.await("another holder", func() bool {
+				holder = c.other(holder)
+				return holder != first && holder.serving()
+			})
+			if got := c.outcome(holder.submit(id, write)); got != tc.write {
+				t.Errorf("after a failover the write got %s, want %s", got, tc.write)
+			}
+		})
+	}
+}
+
 func TestLostKeysOutlastAFailoverAndASplit(t *testing.T) {
 	c, first := newClusterFrom(t, replica.State{Applied: replica.Origin, Importing: true}, func(*node) {}, voters(3)...)
 	c.result(first.changeLoss("b", "y", true))

@@ -9,6 +9,7 @@
 **Fix.** A batch ends between groups, unless one group needs several. For that case the guard compares the group's earlier keys in the cluster with the backup's, and objects only if they differ.
 That needs no record of the first run, and still refuses a group that was written in between. Another cluster's backup needs `--other-cluster`, and 0.1's needs `--mixed-moments`.
 
-**Limit.** A restored cluster does not record which clusters it came from, so it still takes any backup. The plan names the backup's cluster.
+A restored cluster at first took any backup, since it did not know where it came from. A restore now records the backup's cluster, and any other needs the flag. That includes the cluster before that one: a list of ancestors would have had to travel in every manifest, to spare a rare flag.
+A cluster that an earlier release restored knows only the ID of its backup.
 
 **Test.** `TestTheGapOfAPartialBackupStaysLostUntilItIsRestoredOrReleased` and `TestARestoreThatIsInterruptedAndRepeated`.

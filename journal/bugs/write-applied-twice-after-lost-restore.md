@@ -6,14 +6,15 @@
 
 **Cause.** A backup has no request IDs. `restore` makes its ranges refuse earlier ones, but a range that started empty refused none.
 
-**Fix.** Such a range refuses every ID that is dated before its creation, or within a second after it. To send the backup's own bound with the keys would have needed a new field in the log, and so would not work until an upgrade is final.
-The restore of a partial backup likewise refuses IDs up to ten minutes after its instant, since the missing ranges could not say how theirs were dated. No test covers that second rule.
+**Fix.** Such a range refuses every ID that is dated before its creation. And `lost restore` sends the backup's own bound on its IDs with the keys, so the entry that ends a loss also raises the range's mark.
+That covers IDs that were dated ahead, and a restored cluster's gap that is filled from a later backup. The entry needs cluster version 4. Before that, a refill that would need it is refused until the backup's IDs are ten minutes old.
 
-**Test.** The end of `TestRangesWithNoCopyAtAllStartEmptyOnlyOnRequest`.
+**Tests.** `TestRestoredKeysBringTheBoundOfTheirRequestIDs`, `TestBothKindsOfRestoreFinishTheSameTransactions` and the end of `TestRangesWithNoCopyAtAllStartEmptyOnlyOnRequest`.
+The last once expected an ID that was dated ahead to be refused after `lost release` too. A release brings no write back, so such a repeat applies once, and the check has moved to the first test.
 
-**What failed.** The range first refused every ID that the lost one can have taken, which is up to ten minutes ahead. Each new client's first ID was then refused, and a client may replace an ID only if no attempt with it is in doubt.
-While replicas were being rebuilt, 20 of 200 new writes therefore ended as unknown, and the test failed in the fault suite. So that part was taken out, and an ID that was dated ahead can still apply twice, which is `ids-dated-ahead`. The backup's own bound, sent with its keys, would close that.
+**What failed.** Two earlier fixes guessed at the bound, to spare the log a new field.
 
-**Cost.** For ten minutes after a partial backup's instant, a caller that makes its own IDs must date them from the time in the refusal, as the Go client does. A first write that is retried then ends as unknown.
+- The empty range refused every ID that the lost one can have taken, which is up to ten minutes ahead. Each new client's first ID was then refused, and a client may replace an ID only if no attempt with it is in doubt. While replicas were being rebuilt, 20 of 200 new writes ended as unknown. A margin of one second followed, and is gone too.
+- The restore of a partial backup refused IDs up to ten minutes after its instant, in every range. An independent test, by a model, found that callers with their own IDs could not write for that long. And a later backup could still be above the bound.
 
-**Limit.** A partial restore's gap can be filled from a later backup of the old cluster. IDs that only that backup has may be above the bound.
+**Cost.** If a backup does have an ID that was dated ahead, the refilled ranges refuse earlier IDs from then on, as after `restore`. A holder that still runs 0.3 ignores the bound.

@@ -37,6 +37,8 @@ type Layout struct {
 // Source is the backup that a cluster is to hold. It is zero for an empty cluster.
 type Source struct {
 	Backup string
+	// Cluster is the one that was backed up.
+	Cluster string `json:",omitzero"`
 	// Revision is where the logs begin, so that every write has a higher one.
 	Revision int64
 	// Planned is the PlanTime.
@@ -81,7 +83,7 @@ func (s Source) check() error {
 
 // LayoutFromProto shares req's keys.
 func LayoutFromProto(req *api.InitRequest) Layout {
-	l := Layout{Splits: req.GetSplitKeys(), Source: Source{Backup: req.GetRestore().GetBackupId(), Revision: req.GetRestore().GetRevision()}}
+	l := Layout{Splits: req.GetSplitKeys(), Source: Source{Backup: req.GetRestore().GetBackupId(), Cluster: req.GetRestore().GetClusterId(), Revision: req.GetRestore().GetRevision()}}
 	for _, p := range req.GetPolicies() {
 		l.Policies = append(l.Policies, placement.Policy{Prefix: p.GetPrefix(), Regions: p.GetRegions()})
 	}
@@ -95,7 +97,7 @@ func LayoutFromProto(req *api.InitRequest) Layout {
 func (l Layout) Proto() *api.InitRequest {
 	req := &api.InitRequest{SplitKeys: l.Splits}
 	if l.Source != (Source{}) {
-		req.Restore = &api.RestoreSource{BackupId: l.Source.Backup, Revision: l.Source.Revision}
+		req.Restore = &api.RestoreSource{BackupId: l.Source.Backup, ClusterId: l.Source.Cluster, Revision: l.Source.Revision}
 	}
 	for _, p := range l.Policies {
 		req.Policies = append(req.Policies, &api.PlacementPolicy{Prefix: p.Prefix, Regions: p.Regions})

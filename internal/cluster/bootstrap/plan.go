@@ -78,7 +78,7 @@ func (p *Plan) lay(layout Layout) (err error) {
 	p.source, p.version = layout.Source, cmp.Or(layout.Version, version.Latest)
 	p.rules.Version, p.rules.Nearness = 1, layout.Nearness
 	p.rules.Restore = placement.Restore{
-		Backup: p.source.Backup, Unfinished: p.source.Backup != "", FirstID: p.source.Began, Revision: p.source.Revision, Planned: p.source.Planned,
+		Backup: p.source.Backup, Cluster: p.source.Cluster, Unfinished: p.source.Backup != "", FirstID: p.source.Began, Revision: p.source.Revision, Planned: p.source.Planned,
 	}
 	if p.topology, err = p.viewWithoutRanges().Topology(); err != nil {
 		return err

@@ -15,14 +15,14 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
-// Lost returns the keys of which the backup knows nothing: those whose ranges were down, and
-// those that the cluster had lost already.
-func (m *Manifest) Lost() *keys.Set {
-	var spans []keys.Span
-	for _, gap := range m.Missing {
+// Lost returns the keys whose values the backup does not know: those whose ranges were down, those
+// that the cluster had lost already, and the groups of undecided transactions.
+func (v *Verified) Lost() *keys.Set {
+	spans := slices.Clone(v.undecidedGroups().Spans())
+	for _, gap := range v.Missing {
 		spans = append(spans, gap.span())
 	}
-	for _, p := range m.Pieces {
+	for _, p := range v.Pieces {
 		spans = append(spans, p.Lost...)
 	}
 	return keys.NewSet(spans...)
@@ -57,18 +57,17 @@ func (s *Service) ChangeLoss(ctx context.Context, req *api.Import) (*api.ChangeL
 		if resp.Stored += result.Number; len(result.Resume) == 0 {
 			return resp, nil
 		}
-		next := &api.LossChange{Start: result.Resume, End: req.Loss.End, Lost: req.Loss.Lost}
+		next := &api.LossChange{Start: result.Resume, End: req.Loss.End, Lost: req.Loss.Lost, IdsBeforeUnixNanos: req.Loss.IdsBeforeUnixNanos}
 		done := func(kv *api.KeyValue) bool { return !batch.LossSpan(next).Contains(kv.Key) }
 		rest = &api.Import{Loss: next, Kvs: slices.DeleteFunc(slices.Clone(rest.Kvs), done)}
 	}
 }
 
 // changeLoss returns how many of kvs were stored.
-func (c *cluster) changeLoss(ctx context.Context, span keys.Span, lost bool, kvs []*api.KeyValue) (int64, error) {
-	req := &api.Import{Loss: &api.LossChange{Start: span.Start, End: span.End, Lost: lost}, Kvs: kvs}
-	resp, err := call(ctx, c, c.anywhere, api.BackupClient.ChangeLoss, req)
+func (c *cluster) changeLoss(ctx context.Context, change *api.LossChange, kvs []*api.KeyValue) (int64, error) {
+	resp, err := call(ctx, c, c.anywhere, api.BackupClient.ChangeLoss, &api.Import{Loss: change, Kvs: kvs})
 	if err != nil {
-		return 0, fmt.Errorf("the keys in %v: %w", span, err)
+		return 0, fmt.Errorf("the keys in %v: %w", batch.LossSpan(change), err)
 	}
 	return resp.Stored, nil
 }
@@ -76,7 +75,7 @@ func (c *cluster) changeLoss(ctx context.Context, span keys.Span, lost bool, kvs
 // changeEach marks spans as lost, or releases them. Each should lie in one range, or a few, so that a call ends within the timeout.
 func (c *cluster) changeEach(ctx context.Context, spans []keys.Span, lost bool, progress *Progress) error {
 	return spread(ctx, c.opts.Parallel, len(spans), progress, func(ctx context.Context, _, i int) error {
-		_, err := c.changeLoss(ctx, spans[i], lost, nil)
+		_, err := c.changeLoss(ctx, &api.LossChange{Start: spans[i].Start, End: spans[i].End, Lost: lost}, nil)
 		return err
 	})
 }
@@ -103,8 +102,8 @@ func Release(ctx context.Context, spans []keys.Span, opts Options, progress *Pro
 }
 
 // Knows returns those of the given keys that the backup has, or shows to have been absent.
-func (m *Manifest) Knows(set *keys.Set) *keys.Set {
-	for _, span := range m.Lost().Spans() {
+func (v *Verified) Knows(set *keys.Set) *keys.Set {
+	for _, span := range v.Lost().Spans() {
 		set = set.Without(span)
 	}
 	return set

@@ -24,12 +24,13 @@ import (
 	"tallybrook.example/leasekeeper/ledger"
 )
 
-// withoutRange returns a copy of the backup in dir, as it would be if the range that starts at key had been down.
-func withoutRange(t *testing.T, dir, key string) string {
+// withoutRange returns a copy of the backup in dir, as it would be if the adjacent ranges with the given starts had been down.
+func withoutRange(t *testing.T, dir string, starts ...string) string {
 	m := must(backup.Verify(t.Context(), dir, checking, new(backup.Progress)))(t).Manifest
-	i := slices.IndexFunc(m.Pieces, func(p backup.Piece) bool { return string(p.Start) == key })
-	m.Missing = []backup.Gap{{Start: m.Pieces[i].Start, End: m.Pieces[i].End}}
-	m.Pieces = slices.Delete(m.Pieces, i, i+1)
+	i := slices.IndexFunc(m.Pieces, func(p backup.Piece) bool { return string(p.Start) == starts[0] })
+	m.ID += "-partial"
+	m.Missing = []backup.Gap{{Start: m.Pieces[i].Start, End: m.Pieces[i+len(starts)-1].End}}
+	m.Pieces = slices.Delete(m.Pieces, i, i+len(starts))
 	body, partial := must(json.Marshal(m))(t), filepath.Join(t.TempDir(), "partial")
 	check(t, os.CopyFS(partial, os.DirFS(dir)))
 	writeDocument(t, partial, "manifest", body)
@@ -118,6 +119,7 @@ func TestTheGapOfAPartialBackupStaysLostUntilItIsRestoredOrReleased(t *testing.T
 		c.expect(0, "sound", "get", "a")
 		c.expect(3, `the keys in ["east/", "f") are lost`, "status", "--check")
 
+		c.lost(0, "Nothing was changed", "restore", whole)
 		c.lost(0, "Nothing was changed", "release", "--prefix", "east/{00000003}")
 		c.expectLostOnEveryAPI(t, shops[2])
 		c.lost(0, `"released":true`, "release", "--prefix", "east/{00000003}", "--confirm", "--json")
@@ -133,20 +135,22 @@ func TestTheGapOfAPartialBackupStaysLostUntilItIsRestoredOrReleased(t *testing.T
 		if code, out := command(ctx, "", "range", "split", "--addr", c.addrs[0], "east/{00000002}"); code != 0 {
 			t.Fatal(out)
 		}
-		c.lost(0, "so they stay lost", "restore", partial, "--confirm")
-		c.lost(1, "add --mixed-moments", "restore", whole, "--prefix", "east/{00000001}/", "--confirm")
-		c.lost(0, "Nothing was changed", "restore", whole)
+		c.lost(0, "so they stay lost", "restore", again)
+		c.lost(1, "add --other-cluster", "restore", whole)
+		c.lost(0, "so they stay lost", "restore", "--other-cluster", partial, "--confirm")
+		c.lost(1, "add --mixed-moments", "restore", "--other-cluster", whole, "--prefix", "east/{00000001}/", "--confirm")
+		c.lost(0, "Nothing was changed", "restore", "--other-cluster", whole)
 		c.expectLostOnEveryAPI(t, shops[0])
 
 		// This is what an interruption leaves of a group that takes several imports.
 		head := keys.NewSet(keys.Span{Start: []byte("east/"), End: []byte("east/{00000001~big}/4")})
 		must(must(backup.Verify(ctx, whole, checking, new(backup.Progress)))(t).Refill(ctx, head, c.options(), new(backup.Progress)))(t)
 		c.expect(0, "", "put", "east/{00000001~big}/0-later", "1")
-		c.lost(1, "add --mixed-moments", "restore", whole, "--confirm")
+		c.lost(1, "add --mixed-moments", "restore", "--other-cluster", whole, "--confirm")
 		c.expect(0, "", "delete", "east/{00000001~big}/0-later")
 
-		c.lost(0, "Restored", "restore", whole, "--confirm")
-		c.lost(0, "No such keys are lost", "restore", whole, "--confirm")
+		c.lost(0, "Restored", "restore", "--other-cluster", whole, "--confirm")
+		c.lost(0, "No such keys are lost", "restore", "--other-cluster", whole, "--confirm")
 		kv := c.dial()
 		for i, want := range []int64{7, 7, 5} {
 			if got := must(ledger.New(kv).Balance(ctx, shops[i]))(t); got != want {

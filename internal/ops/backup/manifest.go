@@ -139,7 +139,7 @@ func (m *Manifest) Size() (count, stored int64) {
 // Layout returns the cluster that a restore starts from, if it starts now. Each gap is one
 // empty range. Pieces share a range where an earlier version split at too long a key.
 func (m *Manifest) Layout() bootstrap.Layout {
-	l := bootstrap.Layout{Policies: m.Policies, Nearness: m.Nearness, Source: bootstrap.Source{Backup: m.ID, Revision: m.firstRevision(time.Now())}}
+	l := bootstrap.Layout{Policies: m.Policies, Nearness: m.Nearness, Source: bootstrap.Source{Backup: m.ID, Cluster: m.Cluster, Revision: m.firstRevision(time.Now())}}
 	for _, p := range m.Pieces {
 		l.Splits = append(l.Splits, p.Start)
 	}
@@ -214,10 +214,6 @@ func loadManifest(ctx context.Context, store objects.Store) (*Manifest, error) {
 			m.Pieces[i].Size = m.Pieces[i].Bytes
 		}
 		m.IDsBefore = m.finishedBy(ctx, store).Add(batch.IDLifetime).UnixNano()
-	}
-	if len(m.Missing) > 0 {
-		// The gaps may be filled from another backup, and nobody could be asked how their request IDs were dated.
-		m.IDsBefore = max(m.IDsBefore, m.Instant.Add(batch.IDLifetime).UnixNano())
 	}
 	if (version == 1) != m.Instant.IsZero() {
 		return nil, errors.New("its manifest is damaged")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -33,13 +34,20 @@ func (v *Verified) Refill(ctx context.Context, wanted *keys.Set, opts Options, p
 	return total.Load(), err
 }
 
-// IsForeign reports whether the backup is surely of an unrelated cluster. One that was itself
-// restored does not know the IDs of those that it came from, so no backup is foreign to it.
+// idBound returns a time in Unix nanoseconds that is later than the request ID of every write in the backup.
+func (m *Manifest) idBound(now time.Time) int64 {
+	if m.Instant.IsZero() {
+		return m.IDsBefore
+	}
+	return max(m.IDsBefore, min(m.Instant.UnixNano(), now.UnixNano()))
+}
+
+// IsForeign reports whether the backup is neither of the cluster, nor of the one that it is known to have been restored from.
 func (m *Manifest) IsForeign(ctx context.Context, opts Options) (bool, error) {
 	c := newCluster(opts)
 	defer c.conns.Close()
 	about, err := c.describe(ctx, anyDescription())
-	return err == nil && about.ClusterId != m.Cluster && about.RestoredFrom == "", err
+	return err == nil && about.ClusterId != m.Cluster && about.RestoredFromCluster != m.Cluster && about.RestoredFrom != m.ID, err
 }
 
 // piecesWith returns the numbers of the share's pieces that have any of the keys.
@@ -98,7 +106,7 @@ func (r refiller) refill(ctx context.Context, i int, wanted *keys.Set) (stored i
 	var next loadBatch
 	finished := false
 	send := func(span keys.Span) error {
-		n, err := r.changeLoss(ctx, span, false, next.take(span))
+		n, err := r.changeLoss(ctx, &api.LossChange{Start: span.Start, End: span.End, IdsBeforeUnixNanos: r.from.idBound(time.Now())}, next.take(span))
 		stored += n
 		return err
 	}

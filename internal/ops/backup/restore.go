@@ -40,7 +40,7 @@ type Outcome struct {
 // With shards it loads v's share, and opens the cluster only if the others have finished.
 // It goes on from wherever an earlier call stopped, and changes no other cluster.
 func (v *Verified) Restore(ctx context.Context, opts Options, progress *Progress) (Outcome, error) {
-	r := restorer{newCluster(opts), newMeter(opts.BytesPerSecond, progress)}
+	r := restorer{newCluster(opts), newMeter(opts.BytesPerSecond, progress), v.undecidedGroups()}
 	defer r.conns.Close()
 	about, err := r.describe(ctx, &api.DescribeRequest{})
 	switch {
@@ -69,6 +69,8 @@ func (v *Verified) Restore(ctx context.Context, opts Options, progress *Progress
 type restorer struct {
 	*cluster
 	meter meter
+	// undecided has keys that are not loaded, since they will be marked as lost.
+	undecided *keys.Set
 }
 
 func (r restorer) fill(ctx context.Context, v *Verified) error {
@@ -140,7 +142,7 @@ func (r restorer) load(ctx context.Context, v *Verified, i int, nodes func(int) 
 			parts = append(parts, slices.Clone(kv.Value))
 			return nil
 		}
-		if bytes.Compare(kv.Key, loaded.Key) <= 0 {
+		if _, lost := r.undecided.Find(kv.Key); lost || bytes.Compare(kv.Key, loaded.Key) <= 0 {
 			return nil
 		}
 		if !next.fits(kv, 0) {
@@ -168,9 +170,14 @@ func (r restorer) loadParts(ctx context.Context, records [][]byte, nodes func(in
 	for _, data := range records {
 		loading.Go(func() error {
 			record, err := unfinished.Decode(data)
-			if err == nil {
-				_, err = call(ctx, r.cluster, nodes, api.BackupClient.Load, &api.Import{Part: &api.PartRecord{Group: record.Group, Record: record.Encode()}})
+			if err != nil {
+				return err
 			}
+			if _, lost := r.undecided.Find(record.Group); lost {
+				// The group may be refilled, with this part's writes, before the cluster has finished the part.
+				unfinished.KeepOnlyVote(record)
+			}
+			_, err = call(ctx, r.cluster, nodes, api.BackupClient.Load, &api.Import{Part: &api.PartRecord{Group: record.Group, Record: record.Encode()}})
 			return err
 		})
 	}

@@ -91,7 +91,7 @@ func (s *Service) Describe(ctx context.Context, req *api.DescribeRequest) (*api.
 	return &api.DescribeResponse{
 		ClusterId: s.node.Cluster, Placement: bootstrap.Layout{Policies: rules.Table.Policies(), Nearness: rules.Nearness}.Proto(),
 		RestoredFrom: rules.Restore.Backup, Restoring: rules.Restore.Unfinished, Cached: err != nil || !fresh, Members: s.members(),
-		Revoked: revoked,
+		RestoredFromCluster: rules.Restore.Cluster, Revoked: revoked,
 	}, nil
 }
 

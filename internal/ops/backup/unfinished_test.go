@@ -2,8 +2,11 @@ package backup_test
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,7 +17,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/ops/backup"
 	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // withParts returns a continuous backup whose base is the backup in dir, and whose log adds the given records.
@@ -73,7 +75,7 @@ func TestBothKindsOfRestoreFinishTheSameTransactions(t *testing.T) {
 	ctx, plain := t.Context(), t.TempDir()
 	t.Run("backup", func(t *testing.T) {
 		c := startNodes(t, "east", "")
-		c.create("split b\n")
+		c.create("split b\nsplit d\n")
 		kv := c.dial()
 		for key, sum := range map[string]int64{"a": -1001, "b{1}/w": 5, "b{1}/x": 0, "b{1}/y": 5, "e": 5} {
 			must(kv.Do(ctx, client.Batch{Then: []client.Op{client.Add(key, sum)}}))(t)
@@ -97,21 +99,63 @@ func TestBothKindsOfRestoreFinishTheSameTransactions(t *testing.T) {
 	})
 	t.Run("lost restore", func(t *testing.T) {
 		c := startNodes(t, "east", "")
-		c.expect(0, "restored", "restore", "--partial", withoutRange(t, plain, "b"))
+		c.expect(0, "restored", "restore", "--partial", withoutRange(t, plain, "b", "d"))
 		c.expect(0, "", "put", "--", "a", "-101011")
 		source := must(must(backup.OpenContinuous(ctx, underLoad, checking))(t).VerifyAt(ctx, time.Now().Add(time.Hour), checking, new(backup.Progress)))(t)
 		defer source.Close()
 		must(source.Refill(ctx, keys.NewSet(keys.Span{Start: []byte("b")}), c.options(), new(backup.Progress)))(t)
 		expectWhole(t, c)
 
-		var unfenced, unrelated error
 		if resp := addFive(t, c, time.Unix(0, source.IDsBefore).Add(-time.Millisecond)); resp.Error.GetCode() != api.Code_CODE_ID_TOO_OLD {
-			unfenced = fmt.Errorf("an ID that the later backup may have got %v", resp)
+			t.Errorf("an ID that the later backup may have got %v", resp)
 		}
-		known.Failure(t, "ids-of-a-later-backup", unfenced)
-		if code, out := command(ctx, "", append([]string{"lost"}, c.flags("restore", stored)...)...); code == 0 {
-			unrelated = fmt.Errorf("another cluster's backup gave: %s", out)
-		}
-		known.Failure(t, "any-backup-fits-a-restored-cluster", unrelated)
+		c.expect(0, "", "put", "balance", "0")
+		c.lost(1, "add --other-cluster", "restore", stored)
 	})
+	t.Run("a partial backup", func(t *testing.T) {
+		// The range of the key a is missing. Only it knows whether 10 was paid, and the part in e shows that 100 was.
+		parts := slices.Concat(transferOf(10, map[string]api.Standing{"a": 0, "b{1}/x": txn.Prepared}),
+			transferOf(100, map[string]api.Standing{"a": 0, "c": txn.Prepared, "e": txn.Committed}),
+			transferOf(1000, map[string]api.Standing{"b{1}/x": txn.Prepared, "c": txn.Prepared}))
+		partial := withoutRange(t, backup.WithPartsInPieces(t, plain, parts), "")
+		c := startNodes(t, "east", "")
+		var said string
+		for shard := range 8 {
+			code, out := command(ctx, "", c.flags("restore", "--partial", partial, fmt.Sprintf("--shard=%d/8", shard))...)
+			if said += out; code != 0 {
+				t.Fatal(said)
+			}
+		}
+		if strings.Count(said, "in key group") != 1 || !strings.Contains(said, `among ["a" "b{1}"]`) {
+			t.Errorf("the shards said:\n%s", said)
+		}
+		c.expect(1, "are lost", "get", "b{1}/x")
+		c.lost(0, "so they stay lost", "restore", partial, "--prefix=b{1}", "--confirm")
+		c.lost(0, "Restored 3 keys", "restore", partial, "--mixed-moments", "--confirm")
+		for key, want := range map[string]string{"b{1}/x": "1000", "c": "1100"} {
+			c.expect(0, want, "get", key)
+		}
+		if resp := addFive(t, c, time.Now()); resp.Error != nil {
+			t.Errorf("a new write got %v", resp.Error)
+		}
+	})
+}
+
+// transferOf returns the records of a transaction that adds an amount to each key. A key whose standing is zero has none.
+func transferOf(amount int64, legs map[string]api.Standing) (parts []*txn.Record) {
+	var groups [][]byte
+	for _, key := range slices.Sorted(maps.Keys(legs)) {
+		groups = append(groups, keys.Group([]byte(key)))
+	}
+	id := txn.IDOf(&api.RequestID{UnixMilli: time.Now().Add(-time.Minute).UnixMilli(), Nonce: fmt.Append(nil, amount)})
+	for key, standing := range legs {
+		r := &txn.Record{Age: txn.Age{ID: id}, Standing: standing, Group: keys.Group([]byte(key)), Groups: groups, Time: 1}
+		if r.Open() {
+			r.Part = &api.Part{Commuting: true, Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Add{Add: &api.Add{Key: []byte(key), Delta: amount}}}}}}
+		}
+		if standing != 0 {
+			parts = append(parts, r)
+		}
+	}
+	return parts
 }

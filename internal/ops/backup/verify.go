@@ -15,7 +15,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/ops/admin"
 	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
-	"tallybrook.example/leasekeeper/internal/ops/backup/unfinished"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
 	"tallybrook.example/leasekeeper/internal/storage/objects"
 	"tallybrook.example/leasekeeper/internal/storage/state"
@@ -24,6 +23,10 @@ import (
 // Verified is a backup, of which every byte in one shard's share has been read and found right.
 type Verified struct {
 	*Manifest
+	// Undecided has the share's open parts whose outcomes only the missing ranges know. Their groups count
+	// as lost. If it is cleared, they are restored without those parts.
+	Undecided []*txn.Record
+
 	store objects.Store
 	shard Shard
 	// share has the shard's pieces, and seals has one for each of those.
@@ -92,6 +95,9 @@ func verify(ctx context.Context, store objects.Store, opts Options, progress *Pr
 	if err == nil {
 		err = v.checkPieces(ctx, opts, progress)
 	}
+	if err == nil {
+		err = v.findUndecided(ctx, opts)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -137,11 +143,8 @@ func (v *Verified) checkPieces(ctx context.Context, opts Options, progress *Prog
 		return v.read(ctx, i, v.seals[i].record, unpaced, func(kv *api.KeyValue) error {
 			if len(kv.Key) > 0 {
 				count++
-				return nil
 			}
-			record, err := unfinished.Decode(kv.Value)
-			v.parts[i] = append(v.parts[i], record)
-			return err
+			return collectPart(&v.parts[i], kv)
 		})
 	})
 }

@@ -19,6 +19,8 @@ type Rules struct {
 // because every node follows and caches those. It is zero for a cluster made by init.
 type Restore struct {
 	Backup string
+	// Cluster is the one that was backed up. It is empty if a release before 0.4 took part in the restore.
+	Cluster string `json:",omitzero"`
 	// Unfinished closes the cluster to clients. Once cleared it is never set again.
 	Unfinished bool
 	// FirstID is the earliest date of a request ID that the restored ranges take.

@@ -63,9 +63,10 @@ type Command struct {
 	Closed clock.Timestamp
 	// Signature is the proposer's, or zero. Applying ignores it.
 	Signature Signature
-	// Format1 is set on an entry that was logged in that format. Only those have a Mark.
+	// Format1 is set on an entry that was logged in that format.
 	Format1 bool
-	Mark    clock.Wall
+	// Mark is what State.Mark rises to. In format 2 only a Write that brings lost keys back has one.
+	Mark clock.Wall
 
 	// Acquire: the lease to replace, and the new holder.
 	Seen   lease.Lease

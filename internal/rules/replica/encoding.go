@@ -23,6 +23,9 @@ const successionPrefix Kind = 20
 // timePrefix is no kind either. It comes next, with the Time of any command but a Write.
 const timePrefix Kind = 24
 
+// markPrefix is the last of these. It comes with the Mark of a stampedWrite.
+const markPrefix Kind = 26
+
 // format2 is set in the kind of every entry that this version logs.
 const format2 Kind = 0x40
 
@@ -42,7 +45,7 @@ func (c *Command) logged() Kind {
 // Least returns the lowest version of a cluster whose logs may hold c.
 // Kinds are numbered in the order of the releases that added them.
 func (c *Command) Least() version.Cluster {
-	if c.SavedFirst {
+	if c.SavedFirst || c.Mark != 0 && !c.Format1 {
 		return version.V4
 	}
 	if c.logged() > Outbid || c.Time != 0 || c.Succession != (lease.Succession{}) {
@@ -127,6 +130,9 @@ func (c *Command) Encode() []byte {
 		x.to = wire.Append(x.to, timePrefix|format2)
 		x.times(c)
 	}
+	if c.Mark != 0 {
+		x.to = wire.Append(wire.Append(x.to, markPrefix|format2), c.Mark)
+	}
 	x.to = appendPeriod(wire.Append(wire.Append(x.to, logged|format2), c.Sequence), c.Period)
 	x.to = wire.Append(wire.Append(x.to, c.Epoch), c.Signature)
 	c.layout(logged, &x)
@@ -148,6 +154,12 @@ func DecodeCommand(data []byte) (c Command, err error) {
 		x.times(&c)
 		wire.Read(r, &c.Kind)
 		if kind := c.Kind &^ format2; c.Time <= 0 || kind == Write || kind == lossWrite || kind == stampedWrite {
+			r.Fail()
+		}
+	}
+	if c.Kind == markPrefix|format2 {
+		wire.Read(r, &c.Mark)
+		if wire.Read(r, &c.Kind); c.Mark == 0 || c.Kind != stampedWrite|format2 {
 			r.Fail()
 		}
 	}

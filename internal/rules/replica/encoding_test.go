@@ -23,6 +23,7 @@ var commands = []Command{
 	{Kind: Write, Sequence: 3, Data: []byte("effects"), Loss: &LossChange{Span: keys.Span{Start: []byte("c"), End: []byte("d")}, Lost: true}},
 	{Kind: Write, Sequence: 3, Data: []byte("effects"), Revision: 9, Time: 1 << 50, Parts: 2},
 	{Kind: Write, Sequence: 3, Data: []byte("effects"), Time: 1, Loss: &LossChange{Span: keys.Span{Start: []byte("c"), End: []byte("d")}}},
+	{Kind: Write, Sequence: 3, Data: []byte("effects"), Time: 1, Mark: 1 << 60, Loss: &LossChange{Span: keys.Span{Start: []byte("c"), End: []byte("d")}}},
 	{Kind: Resize, Sequence: 3, Data: []byte("m"), Growth: -40},
 	{Kind: Outbid, Sequence: 3, Generation: 9},
 	{Kind: Prove, Sequence: 3, Names: []proof.Name{{Replica: 2, Incarnation: 1 << 63}, {Replica: 4, Incarnation: 6}}},

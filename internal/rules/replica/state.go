@@ -76,7 +76,7 @@ type State struct {
 	// entries. So Revision follows the index until then, to end up equal on all of them.
 	Format1 bool
 	// Mark is the time before which request IDs may be missing, because format 1 forgot
-	// them or a recovery could not read them.
+	// them, a recovery could not read them, or the keys are from a backup.
 	Mark clock.Wall
 }
 

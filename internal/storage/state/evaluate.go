@@ -38,10 +38,10 @@ type Evaluator struct {
 
 	engine *Engine
 	desc   *ranges.Descriptor
-	mark   clock.Wall
 	// parts is the range's State.Parts before the first evaluation.
 	parts int
-	// revision, time, importing and lost are the range's once every evaluated write has applied.
+	// mark, revision, time, importing and lost are the range's once every evaluated write has applied.
+	mark      clock.Wall
 	revision  int64
 	time      clock.Timestamp
 	importing bool
@@ -98,7 +98,7 @@ func (e *Evaluator) Evaluate(req *api.Request, shape batch.Shape, now clock.Wall
 	if imported := batch.Imported(req.Batch); imported != nil {
 		out.Command.Import = true
 		if imported.Loss != nil {
-			err = e.changeLoss(r, imported, &out)
+			err = e.changeLoss(r, imported, now, &out)
 		} else {
 			e.importKeys(r, imported.Kvs, &out)
 		}
@@ -133,7 +133,7 @@ func (e *Evaluator) finish(r *reader, out Evaluation, err error) (Evaluation, er
 	}
 	out.Command.Data = effects
 	e.evaluated, e.revision, e.importing = out.Number, out.Command.Revision, e.importing && out.Command.Import
-	e.lost, e.time = out.Command.Loss.Apply(e.lost), max(e.time, out.Command.Time)
+	e.lost, e.time, e.mark = out.Command.Loss.Apply(e.lost), max(e.time, out.Command.Time), max(e.mark, out.Command.Mark)
 	return out, effects.each(func(kind effectKind, key, value []byte) {
 		if kind != clearEffect {
 			e.pending.add(pendingChange{key, value, out.Number})

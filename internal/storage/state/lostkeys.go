@@ -3,9 +3,12 @@ package state
 import (
 	"bytes"
 	"fmt"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 )
@@ -19,14 +22,18 @@ const maxLostBytes = 64 << 10
 
 // changeLoss evaluates an import that marks keys as lost, or as lost no longer, as far as the
 // range goes. Repeating it changes nothing, so the request's ID is not kept.
-func (e *Evaluator) changeLoss(r *reader, in *api.Import, out *Evaluation) error {
+func (e *Evaluator) changeLoss(r *reader, in *api.Import, now clock.Wall, out *Evaluation) error {
 	span, beyond := batch.LossSpan(in.Loss).Cut(e.desc.Span)
 	result := new(api.OpResult)
 	if len(beyond) > 0 {
 		result.Resume = bytes.Clone(span.End)
 	}
 	switch {
+	case !in.Loss.Lost && e.lost.Within(span) == nil:
 	case !in.Loss.Lost:
+		if out.Command.Mark, out.Response.Error = e.markFor(clock.Wall(in.Loss.IdsBeforeUnixNanos), now); out.Response.Error != nil {
+			return nil
+		}
 		if err := e.refill(r, span, in.Kvs, result, &out.Command); err != nil {
 			return err
 		}
@@ -41,13 +48,25 @@ func (e *Evaluator) changeLoss(r *reader, in *api.Import, out *Evaluation) error
 	return nil
 }
 
+// markFor returns the Mark with which the range refuses the IDs of a backup's writes, all of which
+// are from before the given time. It is zero if the range refuses them already.
+func (e *Evaluator) markFor(idsBefore, now clock.Wall) (clock.Wall, *api.Error) {
+	if idsBefore > now.Add(2*batch.IDLifetime) {
+		idsBefore = now // It is from a wrong clock, and would hold up honest IDs for as long.
+	}
+	if idsBefore <= max(e.mark, now.Add(-batch.IDLifetime)) {
+		return 0, nil
+	}
+	if err := e.Version.Require(version.RefillsRefuseIDs); err != nil {
+		return 0, &api.Error{Code: api.Code_CODE_INVALID, Message: fmt.Sprintf("%v, or else wait until %s", err, formatMilli(idsBefore.Add(batch.IDLifetime+time.Second).UnixMilli()))}
+	}
+	return idsBefore, nil
+}
+
 // refill stores those of kvs that are lost, and ends the loss of span in the same entry, so that
 // no read finds a key absent in between. It overwrites nothing.
 func (e *Evaluator) refill(r *reader, span keys.Span, kvs []*api.KeyValue, result *api.OpResult, c *replica.Command) error {
 	lost := e.lost.Within(span)
-	if lost == nil {
-		return nil
-	}
 	c.Loss, c.Import = &replica.LossChange{Span: span}, false
 	for _, kv := range kvs {
 		if _, wanted := lost.Find(kv.Key); !wanted {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -207,10 +206,8 @@ func (s *Service) Rebuild(ctx context.Context, source *Service, b Range) error {
 		leftOut = []keys.Span{b.Desc.Span}
 	}
 	if b.Source == nil && !b.Desc.System() {
-		// The keys may come back from a backup, without the IDs of its writes.
-		// The margin covers the clocks' skew. While it lasts, a new write that has to be retried ends as unknown.
-		const margin = time.Second
-		staged.State.Mark = s.peers.Now().Add(margin)
+		// It cannot know what became of earlier writes. A backup that brings the keys back says how far ahead its own IDs were dated.
+		staged.State.Mark = s.peers.Now()
 	}
 	// The cluster's own records are made again from the nodes' caches.
 	switch {

@@ -24,21 +24,52 @@ func Decode(data []byte) (*txn.Record, error) {
 	return r, err
 }
 
+// partName tells one part of a transaction from all others.
+type partName struct {
+	id     txn.ID
+	digest uint64
+	group  string
+}
+
+func standingsOf(records []*txn.Record) map[partName]api.Standing {
+	standings := map[partName]api.Standing{}
+	for _, r := range records {
+		standings[partName{r.ID, r.Digest, string(r.Group)}] = r.Standing
+	}
+	return standings
+}
+
+// Undecided returns the open parts whose transactions hang on the votes of groups that a backup is missing.
+// Each may have been acknowledged, and may equally have been refused.
+func Undecided(records []*txn.Record, missing func(group []byte) bool) (open []*txn.Record) {
+	standings := standingsOf(records)
+	for _, r := range records {
+		decides := func(group []byte) bool {
+			standing, voted := standings[partName{r.ID, r.Digest, string(group)}]
+			return !missing(group) && (!voted || standing == txn.Committed)
+		}
+		if slices.ContainsFunc(r.Groups, missing) && !slices.ContainsFunc(r.Groups, decides) {
+			open = append(open, r)
+		}
+	}
+	return open
+}
+
+// KeepOnlyVote leaves r a part that counts as before, and writes nothing if it commits.
+func KeepOnlyVote(r *txn.Record) {
+	if r.Open() {
+		always := &api.Condition{Key: r.Group, Target: api.Target_TARGET_VERSION, Comparison: api.Comparison_COMPARISON_GREATER, Number: -1}
+		r.Part = &api.Part{Commuting: r.Part.Commuting, Batch: &api.Batch{Conditions: []*api.Condition{always}}}
+	}
+}
+
 // Committed takes all the records of a backup, and returns the open parts whose transactions commit, oldest first.
 func Committed(records []*txn.Record) (open []*txn.Record) {
-	type name struct {
-		id     txn.ID
-		digest uint64
-		group  string
-	}
-	standings := map[name]api.Standing{}
-	for _, r := range records {
-		standings[name{r.ID, r.Digest, string(r.Group)}] = r.Standing
-	}
+	standings := standingsOf(records)
 	for _, r := range records {
 		poll := txn.NewPoll(len(r.Groups))
 		for i, group := range r.Groups {
-			standing, voted := standings[name{r.ID, r.Digest, string(group)}]
+			standing, voted := standings[partName{r.ID, r.Digest, string(group)}]
 			if !voted {
 				standing = txn.Refused
 			}
