@@ -3256,6 +3256,8 @@ type SurveyResponse struct {
 	Unsaved bool `protobuf:"varint,10,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
 	// The files in its untraced/.
 	Untraced uint64 `protobuf:"varint,11,opt,name=untraced,proto3" json:"untraced,omitempty"`
+	// As far as this node knows, the one that was asked about is staying, and may be given replicas.
+	ThinksStaying bool `protobuf:"varint,12,opt,name=thinks_staying,json=thinksStaying,proto3" json:"thinks_staying,omitempty"`
 	// With SURVEY_QUESTION_STATUS, one for each range that waits as this node sees it.
 	Waiting []*WaitingRanges `protobuf:"bytes,45,rep,name=waiting,proto3" json:"waiting,omitempty"`
 	// With SURVEY_QUESTION_STATUS, the keys that the ranges it serves have lost.
@@ -3369,6 +3371,13 @@ func (x *SurveyResponse) GetUntraced() uint64 {
 		return x.Untraced
 	}
 	return 0
+}
+
+func (x *SurveyResponse) GetThinksStaying() bool {
+	if x != nil {
+		return x.ThinksStaying
+	}
+	return false
 }
 
 func (x *SurveyResponse) GetWaiting() []*WaitingRanges {
@@ -3925,7 +3934,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\a_prefix\"-\n" +
 	"\aCutLink\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\rR\x02to\"\xaa\x04\n" +
+	"\x02to\x18\x02 \x01(\rR\x02to\"\xd1\x04\n" +
 	"\x0eSurveyResponse\x122\n" +
 	"\x06vitals\x18\x01 \x01(\v2\x1a.leasekeeper.v1.NodeVitalsR\x06vitals\x12/\n" +
 	"\x04user\x18\x02 \x01(\v2\x1b.leasekeeper.v1.SpaceSurveyR\x04user\x123\n" +
@@ -3938,7 +3947,8 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\tconflicts\x18\t \x01(\x04R\tconflicts\x12\x18\n" +
 	"\aunsaved\x18\n" +
 	" \x01(\bR\aunsaved\x12\x1a\n" +
-	"\buntraced\x18\v \x01(\x04R\buntraced\x127\n" +
+	"\buntraced\x18\v \x01(\x04R\buntraced\x12%\n" +
+	"\x0ethinks_staying\x18\f \x01(\bR\rthinksStaying\x127\n" +
 	"\awaiting\x18- \x03(\v2\x1d.leasekeeper.v1.WaitingRangesR\awaiting\x12,\n" +
 	"\x04lost\x187 \x03(\v2\x18.leasekeeper.v1.LostSpanR\x04lost\"\x84\x01\n" +
 	"\vSpaceSurvey\x12\x16\n" +

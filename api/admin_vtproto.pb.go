@@ -2896,6 +2896,16 @@ func (m *SurveyResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0xea
 		}
 	}
+	if m.ThinksStaying {
+		i--
+		if m.ThinksStaying {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Untraced != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Untraced))
 		i--
@@ -4479,6 +4489,9 @@ func (m *SurveyResponse) SizeVT() (n int) {
 	}
 	if m.Untraced != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Untraced))
+	}
+	if m.ThinksStaying {
+		n += 2
 	}
 	if len(m.Waiting) > 0 {
 		for _, e := range m.Waiting {
@@ -11807,6 +11820,26 @@ func (m *SurveyResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThinksStaying", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ThinksStaying = bool(v != 0)
 		case 45:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Waiting", wireType)
@@ -19982,6 +20015,26 @@ func (m *SurveyResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ThinksStaying", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ThinksStaying = bool(v != 0)
 		case 45:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Waiting", wireType)

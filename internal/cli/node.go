@@ -249,7 +249,7 @@ func remainingReplicas(left *api.RemainingResponse) string {
 		return "its directory may have writes that are nowhere else, and the node that runs there has not said that they are saved: " +
 			"see 'leasekeeper status'" + describeGroups(left.GetReplicaReasons())
 	case left.GetUnknown():
-		return "some ranges have no holder that answers, and may still need the node or its old files" + describeGroups(left.GetReplicaReasons())
+		return "some node has yet to hear of the decommission, or some ranges have no holder that answers, and may still need the node or its old files" + describeGroups(left.GetReplicaReasons())
 	case left.GetConflicts() > 0:
 		return "the node keeps " + count(left.GetConflicts(), "file") + " in conflicts/, with writes that may be nowhere else: " +
 			"'leasekeeper recover' lists them. Put right what matters, and delete them"

@@ -95,15 +95,17 @@ func (m *member) heartbeat(ctx context.Context) {
 }
 
 // refreshView keeps no repair waiting for system ranges that are down.
-func (m *member) refreshView(ctx context.Context) {
+func (m *member) refreshView(ctx context.Context) bool {
 	if m.tracker.Stale() {
-		return
+		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, refreshTimeout)
 	defer cancel()
-	if err := m.tracker.RefreshNodes(ctx); err != nil {
+	err := m.tracker.RefreshNodes(ctx)
+	if err != nil {
 		m.log.Debug("a move goes on with the cached list of nodes", "error", err)
 	}
+	return err == nil
 }
 
 // allocate splits and moves the ranges that the node holds.

@@ -93,8 +93,8 @@ type Config struct {
 	Places func(usual int) int
 
 	View func() *membership.View
-	// RefreshView brings View's nodes up to date, unless that cannot be done soon.
-	RefreshView  func(context.Context)
+	// RefreshView brings View's nodes up to date, unless that cannot be done soon, and reports whether it has.
+	RefreshView  func(context.Context) bool
 	ReadLiveness func(context.Context) (membership.Liveness, error)
 	NextRangeID  func(context.Context) (ranges.ID, error)
 	Locate       func(context.Context, *api.LocateRequest) (*api.LocateResponse, error)

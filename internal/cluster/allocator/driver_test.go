@@ -86,7 +86,7 @@ func (f *fake) config() Config {
 		Version:      version.NewGate(version.Latest),
 		Places:       func(usual int) int { return usual },
 		View:         func() *membership.View { return f.view },
-		RefreshView:  func(context.Context) {},
+		RefreshView:  func(context.Context) bool { return true },
 		ReadLiveness: func(context.Context) (membership.Liveness, error) { return f.live, nil },
 		NextRangeID: func(context.Context) (ranges.ID, error) {
 			defer f.lock()()
@@ -114,7 +114,7 @@ func (f *fake) Now() clock.Wall { return fakeClock{f.began}.Now().Wall }
 
 func (f *fake) Status() stats.Status {
 	defer f.lock()()
-	return stats.Status{Vetted: true, Counters: stats.Counters{Acquisitions: f.acquisitions}}
+	return stats.Status{Vetted: true, Peers: f.peers, Counters: stats.Counters{Acquisitions: f.acquisitions}}
 }
 
 func (f *fake) Descriptors(space api.Space) iter.Seq2[*ranges.Descriptor, ranges.NodeID] {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -68,14 +69,19 @@ func (cfg *Config) stepJob(desc *ranges.Descriptor, p plan, pause time.Duration)
 
 // takeStep gives no vote to a node whose decommission may have been reported as done. The list of nodes is read
 // once the learner is in the range, so either that shows the mark, or the decommission sees the learner.
+// If it cannot be read, the node's own word will do: a decommission waits until the node knows, and then wants no leases.
 func (cfg *Config) takeStep(ctx context.Context, desc *ranges.Descriptor, step ranges.Step) error {
-	if step.Kind == ranges.EnterJoint && step.Node != 0 {
-		cfg.RefreshView(ctx)
+	if step.Kind == ranges.EnterJoint && step.Node != 0 && !cfg.RefreshView(ctx) && !cfg.wantsLeases(step.Node) {
+		return errNoUse
 	}
 	if node, _ := cfg.View().Node(step.Node); node.Decommissioning && step.Kind != ranges.RemoveLearner {
 		return errNoUse
 	}
 	return await(func(done func(error)) { cfg.Store.Reconfigure(desc.ID, desc.Generation, step, done) })
+}
+
+func (cfg *Config) wantsLeases(node ranges.NodeID) bool {
+	return slices.ContainsFunc(cfg.Store.Status().Peers, func(peer stats.PeerStatus) bool { return peer.Node == node && peer.Fit })
 }
 
 func (cfg *Config) splitJob(desc *ranges.Descriptor, key []byte, why string) job {

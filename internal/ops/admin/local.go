@@ -145,6 +145,8 @@ func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.Survey
 	resp.Findings, resp.LeaseReasons, resp.Members = findings.sorted(), leaseReasons.sorted(), slices.Sorted(maps.Keys(members))
 	resp.Vitals = vitals(now, len(reports), len(resp.User.Served)+len(resp.System.Served))
 	resp.Vitals.RangeBytes = l.RangeBytes
+	subject, listed := l.view().Node(about)
+	resp.ThinksStaying = listed && subject.Staying()
 	resp.Unable = now.Unable && now.NotReady != stats.NoMajority
 	resp.Conflicts, resp.Untraced, resp.Unsaved = uint64(now.Conflicts), uint64(now.Untraced), now.Unsaved > 0 || now.Unexamined
 	for _, peer := range now.Peers {

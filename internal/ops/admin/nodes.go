@@ -174,6 +174,10 @@ func (s *Service) Remaining(ctx context.Context, ref *api.NodeRef) (*api.Remaini
 		// range that has no holder may have to be recovered.
 		Unknown: !current || c.unserved() > 0 || !c.whole(),
 	}
+	if leaving.Decommissioning {
+		// A node that has not heard of the mark could still give a replica, or take one.
+		resp.Unknown = resp.Unknown || slices.ContainsFunc(c.answers, func(a answer[api.SurveyResponse]) bool { return a.report.GetThinksStaying() })
+	}
 	if own != nil {
 		resp.Conflicts, resp.Untraced, resp.Unsaved = new(own.GetConflicts()), own.GetUntraced(), own.GetUnsaved()
 	}
