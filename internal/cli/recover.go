@@ -70,6 +70,7 @@ keep copies that may have writes which the cluster lacks.`,
 		}
 		recovering := *confirm && (len(plan.Ranges)+len(plan.Choices)+len(plan.Postponed) > 0 || plan.Begun() || plan.Unconfirmed() != nil)
 		if recovering {
+			opts.Announce = announceLosses(cmd.ErrOrStderr())
 			if err := recovery.Run(cmd.Context(), plan, opts, *maxWait, newProgress(cmd).print); err != nil {
 				return err
 			}
@@ -143,6 +144,18 @@ type lostRange struct {
 	Forked   bool       `json:"two_histories,omitempty"`
 	Complete bool       `json:"complete"`
 	Damaged  []spanRow  `json:"damaged,omitempty"`
+}
+
+func newLostRange(r *recovery.Rebuild) lostRange {
+	row := lostRange{Range: r.Desc.ID, System: r.Desc.System(), spanRow: newSpanRows(r.Desc.Span)[0], Others: []survivor{}, Older: r.Older, Forked: r.Forked, Complete: r.Complete, Damaged: newSpanRows(r.Damaged...)}
+	for _, c := range r.Copies {
+		if c == r.Source {
+			row.Newest = new(newSurvivor(c))
+		} else {
+			row.Others = append(row.Others, newSurvivor(c))
+		}
+	}
+	return row
 }
 
 // choiceRow is a range that would go on as it is, although its keys have another history.
@@ -222,15 +235,7 @@ func newRecoveryResult(p *recovery.Plan) recoveryResult {
 		result.LastKnown = p.View.Nodes[n-1].ID
 	}
 	for _, r := range p.Ranges {
-		row := lostRange{Range: r.Desc.ID, System: r.Desc.System(), spanRow: newSpanRows(r.Desc.Span)[0], Others: []survivor{}, Older: r.Older, Forked: r.Forked, Complete: r.Complete, Damaged: newSpanRows(r.Damaged...)}
-		for _, c := range r.Copies {
-			if c == r.Source {
-				row.Newest = new(newSurvivor(c))
-			} else {
-				row.Others = append(row.Others, newSurvivor(c))
-			}
-		}
-		result.Ranges = append(result.Ranges, row)
+		result.Ranges = append(result.Ranges, newLostRange(r))
 	}
 	for _, c := range p.Choices {
 		result.Choices = append(result.Choices, newChoiceRow(c))
@@ -274,11 +279,27 @@ func (r lostRange) loss() string {
 	return loss
 }
 
-func (r recoveryResult) write(w io.Writer) {
-	if len(r.Ranges) > 0 {
+// announceLosses returns a function that prints what a plan's ranges may lose, each range once.
+func announceLosses(to io.Writer) func(*recovery.Plan) {
+	shown := map[*recovery.Rebuild]bool{}
+	return func(p *recovery.Plan) {
+		var rows []lostRange
+		for _, r := range p.Ranges {
+			if !shown[r] {
+				rows, shown[r] = append(rows, newLostRange(r)), true
+			}
+		}
+		w := newTable(to)
+		writeLosses(w, rows)
+		_ = w.Flush() // The result has them too.
+	}
+}
+
+func writeLosses(w io.Writer, rows []lostRange) {
+	if len(rows) > 0 {
 		fmt.Fprintln(w, "RANGE\tKEYS\tNEWEST COPY (TERM/ENTRY)\tOTHER COPIES\tMAY BE LOST")
 	}
-	for _, row := range r.Ranges {
+	for _, row := range rows {
 		name, newest := strconv.FormatUint(uint64(row.Range), 10), "-"
 		if row.System {
 			name += " (system)"
@@ -288,6 +309,10 @@ func (r recoveryResult) write(w io.Writer) {
 		}
 		fmt.Fprintf(w, "%s\t%v\t%s\t%s\t%s\n", name, row.spanRow, newest, join(row.Others, ", ", survivor.String), row.loss())
 	}
+}
+
+func (r recoveryResult) write(w io.Writer) {
+	writeLosses(w, r.Ranges)
 	for _, row := range r.Choices {
 		fmt.Fprintln(w, row)
 	}

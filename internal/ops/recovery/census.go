@@ -41,6 +41,9 @@ type Options struct {
 	CreateEmpty bool
 	// AbandonOldFiles gives up the files of nodes that have waited for a new ID, and no longer answer.
 	AbandonOldFiles bool
+	// Announce, if set, is shown the plan before each round of Run. A rebuilt range no longer shows what it may
+	// have lost, so a run that follows an interrupted one cannot say.
+	Announce func(*Plan)
 }
 
 // Host is a process that answered, with or without a node ID.

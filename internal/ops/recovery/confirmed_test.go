@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -132,9 +133,14 @@ func TestARunAddsToItsPlanARangeThatSeemedToServe(t *testing.T) {
 		t.Fatalf("got %+v, %v", plan, err)
 	}
 	noticed.Store(true)
+	var announced []int
+	opts.Announce = func(p *Plan) { announced = append(announced, len(p.Ranges)) }
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	err = Run(ctx, plan, opts, time.Minute, func(string) {}) // The scripted host never finishes.
+	if got := slices.Compact(announced); !slices.Equal(got, []int{1, 2}) {
+		t.Errorf("before it was interrupted, it announced plans of %v ranges", got)
+	}
 	if len(plan.Ranges) != 2 || plan.Ranges[0].Desc.ID != 8 || plan.Ranges[1].Desc.ID != 9 {
 		t.Errorf("after %v, the plan has %s", err, summary(plan))
 	}

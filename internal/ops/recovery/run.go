@@ -32,6 +32,7 @@ func Run(ctx context.Context, plan *Plan, opts Options, patience time.Duration, 
 	if err := plan.Refusal(); err != nil {
 		return err
 	}
+	opts.announce(plan)
 	// Nodes change their IDs as they rejoin, and the first addresses may be of lost ones.
 	for _, h := range plan.Hosts {
 		opts.Addrs = append(slices.Clip(opts.Addrs), h.Addr)
@@ -58,6 +59,7 @@ func Run(ctx context.Context, plan *Plan, opts Options, patience time.Duration, 
 		}
 		if plan.Refusal() == nil {
 			confirmed.include(plan)
+			opts.announce(confirmed)
 		}
 		began := time.Now()
 		err = (&round{plan, opts}).run(ctx)
@@ -68,6 +70,12 @@ func Run(ctx context.Context, plan *Plan, opts Options, patience time.Duration, 
 		}
 	}
 	return nil
+}
+
+func (o Options) announce(p *Plan) {
+	if o.Announce != nil {
+		o.Announce(p)
+	}
 }
 
 // harmed returns the keys that damage would drop, or take back to an older copy.
