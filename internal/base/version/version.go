@@ -71,6 +71,8 @@ const (
 	FinalizingClaims
 	// EpochsWithVotes has a voter tell a candidate the highest recovery epoch that it knows of.
 	EpochsWithVotes
+	// Redating records when a lease was extended, if its expiration is from clocks that were ahead.
+	Redating
 	// RefillsRefuseIDs lets a range that gets lost keys back from a backup refuse that backup's request IDs.
 	RefillsRefuseIDs
 	// WritesInOrder logs every write of a Txn of etcd's in its order, where a feed of 0.3 expects each key once.
@@ -97,6 +99,7 @@ var features = [...]struct {
 	SuppliedEntries:       {"fetching entries without a leader", V4},
 	FinalizingClaims:      {"doubting voters that have no name", V4},
 	EpochsWithVotes:       {"telling candidates of recovery epochs", V4},
+	Redating:              {"dating a lease afresh", V4},
 	RefillsRefuseIDs:      {"refusing the request IDs of a recent backup", V4},
 	WritesInOrder:         {"logging writes in their order", V4},
 }

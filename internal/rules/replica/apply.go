@@ -60,6 +60,11 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 	case c.Period.Length != 0:
 		s.Lease, out.Prolonged = s.Lease.Extend(c.Period), true
 	}
+	if out.Prolonged && c.Redates {
+		s.Redated = c.Period.Expires.Add(-c.Period.Length)
+	} else if out.Prolonged && s.Lease.Expires == c.Period.Expires {
+		s.Redated = 0
+	}
 	s.Mark, s.Epoch = max(s.Mark, c.Mark), max(s.Epoch, c.Epoch)
 	if (c.Kind == Write || c.Kind == Split) && c.Over != s.Head || s.backdates(c) {
 		out.Refused = ErrOutOfOrder

@@ -23,6 +23,9 @@ const successionPrefix Kind = 20
 // timePrefix is no kind either. It comes next, with the Time of any command but a Write.
 const timePrefix Kind = 24
 
+// redatesPrefix comes after that, with nothing, if the command Redates.
+const redatesPrefix Kind = 25
+
 // markPrefix is the last of these. It comes with the Mark of a stampedWrite.
 const markPrefix Kind = 26
 
@@ -45,7 +48,7 @@ func (c *Command) logged() Kind {
 // Least returns the lowest version of a cluster whose logs may hold c.
 // Kinds are numbered in the order of the releases that added them.
 func (c *Command) Least() version.Cluster {
-	if c.SavedFirst || c.Mark != 0 && !c.Format1 {
+	if c.SavedFirst || c.Redates || c.Mark != 0 && !c.Format1 {
 		return version.V4
 	}
 	if c.logged() > Outbid || c.Time != 0 || c.Succession != (lease.Succession{}) {
@@ -130,6 +133,9 @@ func (c *Command) Encode() []byte {
 		x.to = wire.Append(x.to, timePrefix|format2)
 		x.times(c)
 	}
+	if c.Redates {
+		x.to = wire.Append(x.to, redatesPrefix|format2)
+	}
 	if c.Mark != 0 {
 		x.to = wire.Append(wire.Append(x.to, markPrefix|format2), c.Mark)
 	}
@@ -156,6 +162,9 @@ func DecodeCommand(data []byte) (c Command, err error) {
 		if kind := c.Kind &^ format2; c.Time <= 0 || kind == Write || kind == lossWrite || kind == stampedWrite {
 			r.Fail()
 		}
+	}
+	if c.Redates = c.Kind == redatesPrefix|format2; c.Redates {
+		wire.Read(r, &c.Kind)
 	}
 	if c.Kind == markPrefix|format2 {
 		wire.Read(r, &c.Mark)

@@ -18,6 +18,7 @@ var commands = []Command{
 	{Kind: Acquire, Period: later, Epoch: 100, Seen: held.Release(2), Holder: rival},
 	{Kind: Renew, Sequence: 3, Period: later, Epoch: 1 << 63},
 	{Kind: Renew, Sequence: 3, Period: later, Succession: lease.Succession{Heirs: lease.Heirs{2, 5}, Load: 25_000}},
+	{Kind: Renew, Sequence: 3, Period: later, Redates: true, Time: 5},
 	{Kind: Release, Sequence: 3, Target: 2},
 	{Kind: Write, Sequence: 3, Data: []byte("effects"), Over: Position{20, 5}, Revision: 9, Growth: -40, Import: true},
 	{Kind: Write, Sequence: 3, Data: []byte("effects"), Loss: &LossChange{Span: keys.Span{Start: []byte("c"), End: []byte("d")}, Lost: true}},

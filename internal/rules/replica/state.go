@@ -6,6 +6,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 
@@ -43,6 +44,8 @@ type State struct {
 	// Born is the split that made the range its right half, or zero if that is not known.
 	Born  Position
 	Lease lease.Lease
+	// Redated is when the lease was last extended, if its expiration, which never falls, is from clocks that were ahead.
+	Redated clock.Wall
 	// Roll says in which incarnation of its node each replica counts. Both halves of a split inherit it.
 	Roll proof.Roll
 	// Revision is at least that of every write to the range's keys, and never falls.
@@ -86,6 +89,14 @@ func Initial(desc *ranges.Descriptor, revision int64) State {
 	return State{Desc: desc, Applied: Origin, Revision: max(revision, 1)}
 }
 
+// ExtendedAt returns when the lease was last acquired or extended, or zero if there has been none.
+func (s *State) ExtendedAt() clock.Wall {
+	if s.Lease.Expires == 0 {
+		return 0
+	}
+	return cmp.Or(s.Redated, s.Lease.Expires.Add(-s.Lease.Length))
+}
+
 // progressFormat2 opens the progress. In format 1 it opened with an index, which is never zero.
 const progressFormat2 = 0
 
@@ -111,6 +122,9 @@ func (s *State) AppendProgress(buf []byte) []byte {
 		times = wire.Append(wire.Append(times, s.Time-s.LastWrite), s.Time-s.Closed)
 		buf = wire.AppendBytes(wire.Append(buf, timePart), times)
 	}
+	if s.Redated != 0 {
+		buf = wire.AppendBytes(wire.Append(buf, redatedPart), wire.Append(nil, s.Redated))
+	}
 	if len(buf) == plain+1 && !s.Unmeasured {
 		return buf[:plain]
 	}
@@ -121,9 +135,10 @@ func (s *State) AppendProgress(buf []byte) []byte {
 type part uint8
 
 const (
-	rollPart part = 1
-	lostPart part = 3
-	timePart part = 4
+	rollPart    part = 1
+	lostPart    part = 3
+	timePart    part = 4
+	redatedPart part = 7
 )
 
 // decodePart takes one optional part.
@@ -134,6 +149,10 @@ func (s *State) decodePart(tag part, data []byte) (err error) {
 	case lostPart:
 		r := wire.NewReader(data)
 		s.Lost = keys.ReadSet(&r)
+		err = r.Err()
+	case redatedPart:
+		r := wire.NewReader(data)
+		wire.Read(&r, &s.Redated)
 		err = r.Err()
 	case timePart:
 		r := wire.NewReader(data)

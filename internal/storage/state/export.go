@@ -48,6 +48,7 @@ type Export struct {
 	desc     *ranges.Descriptor
 	revision int64
 	lease    lease.Period
+	extended clock.Wall
 	mark     clock.Wall
 	lost     *keys.Set
 	// mayHaveParts is false if the range is sure to have no parts of transactions.
@@ -65,7 +66,7 @@ type exports struct {
 // Export pins the range's keys, which the engine must have exactly as of at. It does not
 // touch the disk.
 func (e *Engine) Export(at *replica.State) *Export {
-	x := &Export{exports: &e.exports, desc: at.Desc, revision: at.Revision, lease: at.Lease.Period, mark: at.Mark, lost: at.Lost, mayHaveParts: at.Parts > 0, losses: e.watchLosses()}
+	x := &Export{exports: &e.exports, desc: at.Desc, revision: at.Revision, lease: at.Lease.Period, extended: at.ExtendedAt(), mark: at.Mark, lost: at.Lost, mayHaveParts: at.Parts > 0, losses: e.watchLosses()}
 	e.exports.mu.Lock()
 	defer e.exports.mu.Unlock()
 	if e.exports.views == nil {
@@ -118,7 +119,7 @@ func (x *Export) IDsBefore() (clock.Wall, error) {
 		return 0, err
 	}
 	var buckets []bucket
-	err = c.eachBucket(firstBucket(x.lease.Expires.Add(-x.lease.Length)), func(b bucket) {
+	err = c.eachBucket(firstBucket(x.extended), func(b bucket) {
 		// A later ID was left by a wrong clock, and a repeat is refused as being in the future.
 		if x.lease.Expires == 0 && b != partsBucket || b <= firstBucket(max(x.lease.Expires, x.mark).Add(batch.IDLifetime)) {
 			buckets = append(buckets, b)

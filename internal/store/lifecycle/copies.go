@@ -10,7 +10,7 @@ import (
 func (s *Service) DescribeCopy(st *replica.State, span keys.Span) *api.RangeCopy {
 	held := &api.RangeCopy{
 		Range: st.Desc.Proto(), Span: &api.KeySpan{Start: span.Start, End: span.End},
-		Last: PositionProto(st.Applied), Head: PositionProto(st.Head), Revision: st.Revision, HeardUnixMilli: HeardAt(st),
+		Last: PositionProto(st.Applied), Head: PositionProto(st.Head), Revision: st.Revision, HeardUnixMilli: st.ExtendedAt().UnixMilli(),
 		Importing: st.Importing,
 	}
 	var unreadable []keys.Span
@@ -19,14 +19,6 @@ func (s *Service) DescribeCopy(st *replica.State, span keys.Span) *api.RangeCopy
 		held.Damaged = append(held.Damaged, &api.KeySpan{Start: lost.Start, End: lost.End})
 	}
 	return held
-}
-
-// HeardAt returns when the lease was last extended, or zero if there has been none.
-func HeardAt(st *replica.State) int64 {
-	if st.Lease.Expires == 0 {
-		return 0
-	}
-	return st.Lease.Expires.Add(-st.Lease.Length).UnixMilli()
 }
 
 // PositionProto returns p as the API has it.

@@ -74,7 +74,7 @@ func (s *Service) Copies(r *replicas.Replica) (copies []*api.RangeCopy) {
 		held.Applied, held.UnappliedWrites, held.Serving = applied, o.Writes, r.Serving()
 		held.AppliedIndex, held.ProvedCurrent = r.State.Applied.Index, r.ProvedCurrent()
 		if st.Desc.ID == r.State.Desc.ID {
-			held.Last, held.HeardUnixMilli = lifecycle.PositionProto(o.Final.Applied), lifecycle.HeardAt(&o.Final)
+			held.Last, held.HeardUnixMilli = lifecycle.PositionProto(o.Final.Applied), o.Final.ExtendedAt().UnixMilli()
 			held.UnprovedVoters = r.UnprovedVoters()
 		}
 		if r.Damaged() {

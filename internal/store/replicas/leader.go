@@ -138,6 +138,7 @@ func (r *Replica) ask() {
 func (r *Replica) stamp(c *replica.Command) {
 	s, timing := r.Set, keeper.TimingOf(r.State.Desc)
 	c.Period = lease.Period{Expires: s.Loop.Now.Wall.Add(timing.Lease), Length: timing.Lease}
+	c.Redates = c.Kind != replica.Acquire && c.Period.Expires < r.State.Lease.Expires && s.Loop.Version.Allows(version.Redating)
 	if s.Loop.Version.Allows(version.Successions) {
 		c.Succession = lease.Succession{Heirs: r.LeaderState.heirs, Load: uint32(r.load())}
 	}
