@@ -77,6 +77,9 @@ before the cluster is created, run them all with --check first.
 		defer source.Close()
 		printCaveats(cmd, source.Manifest)
 		settleUndecided(cmd, source, *mixed)
+		if source.LostRevocations && !*partial {
+			return fmt.Errorf("%w\nNothing was changed", backup.ErrLostRevocations)
+		}
 		if *check {
 			result := newRestoreResult(source, source.Cluster, began)
 			return printResult(cmd, result, func(w io.Writer) {
@@ -123,6 +126,8 @@ before the cluster is created, run them all with --check first.
 		result.Repeated, result.UnfinishedShards = outcome.Repeated, outcome.Unfinished
 		return printResult(cmd, result, func(w io.Writer) {
 			switch {
+			case outcome.Revoked > 0:
+				fmt.Fprintf(w, "cluster %s was restored from this backup already, and has now revoked %s\n", result.Cluster, count(outcome.Revoked, "more certificate"))
 			case result.Repeated:
 				fmt.Fprintf(w, "cluster %s was restored from this backup already, and was not changed\n", result.Cluster)
 			case len(outcome.Unfinished) > 0:

@@ -77,7 +77,8 @@ func (c cluster) expectOldCommandsRefused(t *testing.T) {
 	_, export := must(node.Export(ctx, &api.ExportRequest{}))(t).Recv()
 	_, note := node.NoteBackup(ctx, &api.NoteBackupRequest{})
 	_, refill := node.ChangeLoss(ctx, &api.Import{Loss: &api.LossChange{}})
-	for i, err := range []error{export, note, refill} {
+	_, load := node.Load(ctx, &api.Import{})
+	for i, err := range []error{export, note, refill, load} {
 		if !strings.Contains(fmt.Sprint(err), "older than the cluster") {
 			t.Errorf("call %d of an earlier release got %v", i, err)
 		}

@@ -39,6 +39,9 @@ func serve(t *testing.T, d api.BackupServer) (addr string) {
 	}
 	server := grpc.NewServer()
 	api.RegisterBackupServer(server, d)
+	if security, ok := d.(api.SecurityServer); ok {
+		api.RegisterSecurityServer(server, security)
+	}
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	return listener.Addr().String()
@@ -97,6 +100,54 @@ func TestAListOfRevocationsThatIsLostIsSavedAgain(t *testing.T) {
 		if s.check(v.Close()); len(v.Revoked) != 1 {
 			t.Fatalf("it revokes %v", v.Revoked)
 		}
+	}
+}
+
+func TestTheLossOfTheLastListOfRevocationsShows(t *testing.T) {
+	s, opts := newSketch(t), patient
+	opts.Addrs = []string{describer{revoked: "a"}.serve(t)}
+	f := s.follower()
+	f.cluster = newCluster(opts)
+	defer f.cluster.conns.Close()
+	s.check((&revokedSaver{follower: f}).save(t.Context()))
+	w := &logWriter{follower: f, last: *f.saved.Load()}
+	w.last.Cursor = "unbroken"
+	s.check(w.save(t.Context(), pending{mark: w.last.Mark}))
+	for _, lost := range []bool{false, true} {
+		v, err := s.VerifyAt(t.Context(), time.Unix(80, 0), patient, new(Progress))
+		s.check(err)
+		if s.check(v.Close()); v.LostRevocations != lost {
+			t.Errorf("the list is lost: %t, and the backup says %t", lost, v.LostRevocations)
+		}
+		s.check(s.events().Remove(t.Context(), fmt.Sprintf(revokedFormat, 1)))
+	}
+}
+
+// restoredAlready is a cluster that was restored from the backup "id", and has revoked the key "a".
+type restoredAlready struct {
+	api.UnimplementedBackupServer
+	api.UnimplementedSecurityServer
+	asked chan []*api.RevokedKey
+}
+
+func (restoredAlready) Describe(context.Context, *api.DescribeRequest) (*api.DescribeResponse, error) {
+	return &api.DescribeResponse{RestoredFrom: "id", Revoked: []*api.RevokedKey{{Key: []byte("a")}}}, nil
+}
+
+func (c restoredAlready) Revoke(_ context.Context, req *api.RevokedKeys) (*api.RevokeResponse, error) {
+	c.asked <- req.Keys
+	return &api.RevokeResponse{}, nil
+}
+
+func TestARepeatedRestoreRevokesWhatTheClusterLacks(t *testing.T) {
+	node, opts := restoredAlready{asked: make(chan []*api.RevokedKey, 1)}, patient
+	opts.Addrs = []string{serve(t, node)}
+	v := &Verified{Manifest: &Manifest{ID: "id", Revoked: []Revoked{{Key: []byte("a")}, {Key: []byte("b")}}}}
+	if outcome, err := v.Restore(t.Context(), opts, new(Progress)); err != nil || outcome.Revoked != 1 {
+		t.Fatalf("got %+v, %v", outcome, err)
+	}
+	if keys := <-node.asked; len(keys) != 1 || string(keys[0].Key) != "b" {
+		t.Errorf("it revoked %v", keys)
 	}
 }
 

@@ -41,6 +41,8 @@ type follower struct {
 	saved atomic.Pointer[backuplog.Header]
 	// spoiled is the number of a base that has lost a file, or some of the log after it.
 	spoiled atomic.Int64
+	// revoked is how many certificates are in the last list that was saved.
+	revoked atomic.Int64
 	// stopping makes every mark end a segment.
 	stopping atomic.Bool
 }

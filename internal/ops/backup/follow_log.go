@@ -72,6 +72,11 @@ func (f *follower) resumeFrom(ctx context.Context) (*backuplog.Header, error) {
 	}
 	shard := f.opts.Shard.Index
 	last, err := f.lastHeader(ctx, shard)
+	if errors.Is(err, backuplog.ErrDamaged) {
+		f.opts.Logger.Error("the log ends in damage, and later times cannot be restored until there is a new base", "reason", err)
+		last = &backuplog.Header{Place: f.place(shard, 0)}
+		last.Number, err = f.lastSegment(ctx, shard)
+	}
 	if err = cmp.Or(f.checkIdentity(ctx), err); err != nil {
 		return nil, err
 	}
@@ -164,7 +169,7 @@ func (f *follower) read(ctx context.Context, from backuplog.Mark, full chan<- pe
 
 func (w *logWriter) save(ctx context.Context, p pending) error {
 	shard := w.opts.Shard.Index
-	h := backuplog.Header{Place: w.place(shard, w.last.Number+1), Mark: p.mark, Previous: w.last.Cursor}
+	h := backuplog.Header{Place: w.place(shard, w.last.Number+1), Mark: p.mark, Previous: w.last.Cursor, Revoked: max(w.last.Revoked, w.revoked.Load())}
 	h.UnixMilli, h.Doubt = w.date(ctx, h.Time)
 	if h.Previous != "" {
 		if w.last.UnixMilli-time.Now().UnixMilli() > longestStepBack.Milliseconds() {

@@ -35,6 +35,7 @@ func (r *revokedSaver) update(ctx context.Context, trustFor time.Duration) error
 	about = r.cluster.freshen(ctx, about)
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	defer func() { r.revoked.Store(int64(len(r.listed))) }()
 	if time.Since(r.readAt) >= trustFor {
 		stored, err := r.lastRevoked(ctx)
 		if err != nil {

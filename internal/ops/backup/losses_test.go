@@ -95,6 +95,16 @@ func TestALogNeverGoesOnBelowAnAnchor(t *testing.T) {
 	}
 }
 
+func TestALogGoesOnWithAGapAfterADamagedSegment(t *testing.T) {
+	s := newSketch(t)
+	f := s.follower()
+	f.saved.Store(new(backuplog.Header))
+	s.check(os.Truncate(s.log(0).Path(backuplog.Name(9)), 0))
+	if last, err := f.resumeFrom(t.Context()); err != nil || last.Number != 9 || last.Cursor != "" {
+		t.Errorf("it goes on from %+v: %v", last, err)
+	}
+}
+
 func TestAnUploadThatArrivesLateIsNoRival(t *testing.T) {
 	s := newSketch(t)
 	f := s.follower()

@@ -33,6 +33,9 @@ func (c *Continuous) Check(ctx context.Context, opts Options, progress *Progress
 	return s.windows(), err
 }
 
+// ErrLostRevocations means that Verified.LostRevocations is set.
+var ErrLostRevocations = errors.New("the backup has lost its latest list of revoked certificates: start 'backup --follow' to save it again, or restore with --partial and revoke them again")
+
 // errPruned means that a follower has deleted what a survey found, since later bases have taken its place.
 var errPruned = errors.New("the base has been deleted meanwhile")
 
@@ -94,6 +97,9 @@ func (s *survey) checkReach(ctx context.Context, i int, opts Options, progress *
 	v, err := s.checkBase(ctx, r.base, opts, progress)
 	if err != nil {
 		return err
+	}
+	if i+1 == len(s.reaches) && v.LostRevocations {
+		return ErrLostRevocations
 	}
 	if i+1 < len(s.reaches) {
 		// The rest of the log is read with the next base.
@@ -194,6 +200,9 @@ func (s *survey) openBase(ctx context.Context, b base, shard Shard) (*Verified, 
 			return nil, err
 		}
 		v.Revoked = joinRevoked(v.Revoked, listed)
+	}
+	for _, h := range s.headers {
+		v.LostRevocations = v.LostRevocations || h.Revoked > int64(len(v.Revoked))
 	}
 	return v, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/grpc"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -30,8 +31,10 @@ const (
 // Outcome says what a restore did.
 type Outcome struct {
 	Cluster string
-	// Repeated means that the cluster was already whole, and was left alone.
+	// Repeated means that the cluster was already whole, and its keys were left alone.
 	Repeated bool
+	// Revoked is then how many certificates it had yet to revoke.
+	Revoked int
 	// Unfinished lists the shards that the cluster still waits for. The last of them opens it.
 	Unfinished []uint32
 }
@@ -54,7 +57,8 @@ func (v *Verified) Restore(ctx context.Context, opts Options, progress *Progress
 	}
 	outcome := Outcome{Cluster: r.id, Repeated: !about.Restoring}
 	if outcome.Repeated {
-		return outcome, nil
+		outcome.Revoked, err = r.revokeRest(ctx, v.Revoked, about.Revoked)
+		return outcome, err
 	}
 	r.opts.Parallel = opts.parallel(len(about.Members))
 	if err = r.fill(ctx, v); err == nil {
@@ -71,6 +75,26 @@ type restorer struct {
 	meter meter
 	// undecided has keys that are not loaded, since they will be marked as lost.
 	undecided *keys.Set
+}
+
+// revokeRest revokes those of the wanted certificates that are not among the done, and returns how many.
+func (r restorer) revokeRest(ctx context.Context, wanted []Revoked, done []*api.RevokedKey) (int, error) {
+	rest := slices.DeleteFunc(revokedToProto(wanted), func(k *api.RevokedKey) bool {
+		return slices.ContainsFunc(done, func(other *api.RevokedKey) bool { return bytes.Equal(k.Key, other.Key) })
+	})
+	if len(rest) == 0 {
+		return 0, nil
+	}
+	err := r.try(ctx, r.anywhere, func(ctx context.Context, conn grpc.ClientConnInterface) error {
+		ctx, cancel := context.WithTimeout(ctx, r.opts.Timeout)
+		defer cancel()
+		_, err := api.NewSecurityClient(conn).Revoke(ctx, &api.RevokedKeys{Keys: rest})
+		return err
+	})
+	if err != nil {
+		return 0, fmt.Errorf("cluster %s was restored already, and lacks %d of the revocations: %w", r.id, len(rest), err)
+	}
+	return len(rest), nil
 }
 
 func (r restorer) fill(ctx context.Context, v *Verified) error {

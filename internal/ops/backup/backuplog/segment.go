@@ -76,6 +76,8 @@ type Header struct {
 	// Previous is the cursor of the segment before it, and is empty if the feed started anew.
 	Previous string  `json:"previous,omitempty"`
 	Blocks   []Block `json:"blocks,omitempty"`
+	// Revoked is how many certificates the backup has listed as revoked, so that the loss of their list shows.
+	Revoked int64 `json:"revoked,omitempty"`
 
 	// blocksAt is the offset of the first block.
 	blocksAt int64
