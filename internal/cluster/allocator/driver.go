@@ -123,7 +123,8 @@ func (d *driver) glance() {
 	}
 
 	latest := d.heartbeats.latest.Load()
-	d.cluster = assess(d.cfg.Node, view, latest.Liveness, status.Peers, d.cfg.Limits.DeadAfter)
+	// A node may have run for almost a whole period after its last heartbeat.
+	d.cluster = assess(d.cfg.Node, view, latest.Liveness, status.Peers, d.cfg.Limits.DeadAfter+membership.HeartbeatEvery)
 	d.unreached.forgive(status.Peers, now)
 	d.cluster.unreached = d.unreached
 	if status.Draining || now.Sub(latest.at) > 3*readPeriod(view) {

@@ -77,3 +77,20 @@ func TestWithoutTheListOfNodesAFitLearnerGetsItsVote(t *testing.T) {
 		}
 	})
 }
+
+// A node can stop at any moment until its next heartbeat is due.
+func TestNoReplicaIsRebuiltUntilItsNodeHasSurelyBeenAwayForLong(t *testing.T) {
+	for silence, rebuilt := range map[time.Duration]bool{deadAfter + membership.HeartbeatEvery: false, deadAfter + membership.HeartbeatEvery + 1: true} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorld(9)
+			silent(silence, 4)(w)
+			f := newFake(w)
+			id := f.acquire("1 4 2 5 3")
+			f.run(t, f.config())
+			time.Sleep(time.Minute)
+			if got := f.nodes(id); strings.Contains(got, "4") == rebuilt {
+				t.Errorf("%v after node 4's last heartbeat, the range is on %s", silence, got)
+			}
+		})
+	}
+}
