@@ -48,6 +48,9 @@ func (*ailing) Status(context.Context, *api.StatusRequest) (*api.StatusResponse,
 
 // Ranges has three pages of one range.
 func (*ailing) Ranges(_ context.Context, req *api.RangesRequest) (*api.RangesResponse, error) {
+	if string(req.GetStart()) == "gone/" {
+		return &api.RangesResponse{}, nil
+	}
 	n := len(req.GetResume())
 	resp := &api.RangesResponse{Silent: []*api.SilentNode{{NodeId: 2, Error: "silent"}}, Ranges: []*api.ReplicaView{{
 		NodeId: 1, Holder: 1, Serving: n != 1, AtHome: true,
@@ -139,4 +142,12 @@ func TestAnyOneLiveAddressWillDo(t *testing.T) {
 		step{args: "node undrain 1 --addr " + deadAddr + "," + live, out: "node 1 may take leases and replicas\n"},
 		step{args: "status --addr " + deadAddr, code: exitFailed, err: "Check that the node is running"},
 	)
+}
+
+func TestKeysWithNoCopyAreNotCalledSound(t *testing.T) {
+	var out strings.Builder
+	code := Run(t.Context(), []string{"lost", "list", "--prefix", "gone/", "--addr", serveAiling(t)}, nil, &out, &out)
+	if code != 1 || !strings.Contains(out.String(), "--create-empty") {
+		t.Errorf("it exited with %d:\n%s", code, &out)
+	}
 }

@@ -49,6 +49,7 @@ func findLost(cmd *cobra.Command, cluster *cluster) ([]lostSpan, error) {
 		return nil, err
 	}
 	lost, req, silent := []lostSpan{}, &api.RangesRequest{Start: span.Start, End: span.End}, false
+	unlisted := keys.NewSet(span)
 	err = cluster.withAdmin(cmd.Context(), func(node api.AdminClient) error {
 		for {
 			page, err := node.Ranges(cmd.Context(), req)
@@ -56,6 +57,7 @@ func findLost(cmd *cobra.Command, cluster *cluster) ([]lostSpan, error) {
 				return err
 			}
 			for _, view := range page.GetRanges() {
+				unlisted = unlisted.Without(keys.Span{Start: view.GetRange().GetStart(), End: view.GetRange().GetEnd()})
 				for _, s := range view.GetLost() {
 					if own := (keys.Span{Start: s.GetStart(), End: s.GetEnd()}); own.Overlaps(span) {
 						inside, _ := own.Cut(span)
@@ -69,7 +71,14 @@ func findLost(cmd *cobra.Command, cluster *cluster) ([]lostSpan, error) {
 			}
 		}
 	})
-	if silent {
+	if err == nil && unlisted != nil {
+		noCopy := fmt.Errorf("no node that answered has a copy of the keys in %s: if theirs are gone for good, 'leasekeeper recover --create-empty' marks them as lost",
+			join(unlisted.Spans(), " and ", keys.Span.String))
+		if len(lost) == 0 {
+			return nil, noCopy
+		}
+		cmd.PrintErrf("Note that %v.\n", noCopy)
+	} else if silent {
 		cmd.PrintErrln("Some nodes did not answer, so a range that is only on those is left out: see 'leasekeeper status'.")
 	}
 	return lost, err
