@@ -8,10 +8,10 @@ That program also never ended while transfers ran, since it cannot read their re
 **Cause.** The command took the first description that it got, even from a cache. A restarted follower could likewise save a shorter list after a longer one. And 0.2 drops the list unread.
 
 **Fix.** A node reads the list from the placement range for each description. After a cached answer the command asks every node, and joins their lists. With TLS it fails unless some answer is fresh, or `--partial` is given.
-A restore joins all of a continuous backup's lists, and a follower saves the list once more as it stops. A cluster at version 4 exports nothing to a command that names no release.
+A restore joins all of a continuous backup's lists, and a follower saves the list once more as it stops. A cluster at version 3 or later exports nothing to a command that names no release.
 
-The plan was to refuse only 0.2. But its requests are the same as 0.3's, down to the version of gRPC. So both are refused, and only once the upgrade is final, which lets 0.3's follower run through the rolling restart.
-Until then 0.2's command is still served.
+The plan was to refuse only 0.2. But its requests are the same as 0.3's, down to the version of gRPC. So both are refused. At first that began only once the upgrade was final, to let 0.3's jobs run through the rolling restart, which left 0.2's served for as long as nobody finalized.
+The cost is that backup jobs must be switched before the nodes. The old `restore` is refused too, since that of 0.3 aborts transactions from after a recovery.
 
 **What failed.** A second independent test, by a model, broke the first fix in four ways.
 

@@ -108,11 +108,11 @@ func (s *Service) Load(ctx context.Context, req *api.Import) (*api.LoadResponse,
 	if err := rpc.CheckCluster(ctx, s.node.Cluster); err != nil {
 		return nil, err
 	}
-	if err := s.refuseOldCommand(ctx, codes.FailedPrecondition); err != nil {
-		return nil, err
-	}
 	if rules := s.node.Members.View().Rules; rules.Version > 0 && !rules.Restore.Unfinished {
 		return nil, status.Error(codes.FailedPrecondition, "the cluster is not being restored, or another restore has just finished it")
+	}
+	if err := s.refuseOldCommand(ctx, codes.FailedPrecondition); err != nil {
+		return nil, err
 	}
 	if req.Part != nil {
 		if err := s.node.Version.Require(version.Transactions); err != nil {
