@@ -286,7 +286,9 @@ type ShareRevokedResponse struct {
 	// The node has caught up with the list since it started.
 	Informed bool `protobuf:"varint,3,opt,name=informed,proto3" json:"informed,omitempty"`
 	// Its disk has the list. That is false of a node that has never had one, or has lost its file.
-	Saved         bool `protobuf:"varint,4,opt,name=saved,proto3" json:"saved,omitempty"`
+	Saved bool `protobuf:"varint,4,opt,name=saved,proto3" json:"saved,omitempty"`
+	// Its disk may have been restored since it was last informed, and may then have lost revocations that it had saved.
+	DiskUnproved  bool `protobuf:"varint,5,opt,name=disk_unproved,json=diskUnproved,proto3" json:"disk_unproved,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -345,6 +347,13 @@ func (x *ShareRevokedResponse) GetInformed() bool {
 func (x *ShareRevokedResponse) GetSaved() bool {
 	if x != nil {
 		return x.Saved
+	}
+	return false
+}
+
+func (x *ShareRevokedResponse) GetDiskUnproved() bool {
+	if x != nil {
+		return x.DiskUnproved
 	}
 	return false
 }
@@ -840,12 +849,13 @@ const file_leasekeeper_v1_security_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x14\n" +
 	"\x05error\x18\x03 \x01(\tR\x05error\"\x14\n" +
-	"\x12ListRevokedRequest\"\x98\x01\n" +
+	"\x12ListRevokedRequest\"\xbd\x01\n" +
 	"\x14ShareRevokedResponse\x125\n" +
 	"\arevoked\x18\x01 \x01(\v2\x1b.leasekeeper.v1.RevokedKeysR\arevoked\x12\x17\n" +
 	"\aown_key\x18\x02 \x01(\fR\x06ownKey\x12\x1a\n" +
 	"\binformed\x18\x03 \x01(\bR\binformed\x12\x14\n" +
-	"\x05saved\x18\x04 \x01(\bR\x05saved\"t\n" +
+	"\x05saved\x18\x04 \x01(\bR\x05saved\x12#\n" +
+	"\rdisk_unproved\x18\x05 \x01(\bR\fdiskUnproved\"t\n" +
 	"\fAuditRequest\x12&\n" +
 	"\x0fafter_unix_nano\x18\x01 \x01(\x03R\rafterUnixNano\x12\x10\n" +
 	"\x03who\x18\x02 \x01(\tR\x03who\x12\x14\n" +

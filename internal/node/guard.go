@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/gateway/server"
@@ -103,8 +104,14 @@ func (p *process) withCaller(ctx context.Context, conn *framed.Conn) context.Con
 func (m *member) newSecurity() *security.Service {
 	return security.New(security.Config{
 		Node: m.id.Node, Local: m.guarded, Nodes: func() []membership.Node { return m.tracker.View().Nodes },
-		Conn: m.transport.ControlConn, Do: m.router.Do, Version: m.version,
+		Conn: m.transport.ControlConn, Do: m.router.Do, Version: m.version, OnCurrent: m.noteRevocationsCurrent,
 	})
+}
+
+func (m *member) noteRevocationsCurrent() {
+	if m.version.Allows(version.ProvedRevocations) {
+		m.marker.NoteInformed()
+	}
 }
 
 // signer returns nil without TLS.

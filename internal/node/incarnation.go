@@ -48,9 +48,9 @@ func (m *member) recordStart() error {
 	if errors.Is(err, marker.ErrBehind) {
 		return fmt.Errorf("%w: %w", loop.ErrOldDisk, err)
 	}
+	m.guarded.DiskProved.Store(m.countsUnproved() || m.marker.Informed() || m.marker.Kept() && !m.version.Allows(version.ProvedRevocations))
 	if m.marker.Confirmed() || err == nil && m.id.Copied && m.declaredCurrent {
-		m.marker.Confirm()
-		m.store.Peers.Confirm()
+		m.noteConfirmed()
 	}
 	if m.marker.Finalizing() {
 		m.store.Peers.Finalizing()
@@ -65,11 +65,16 @@ func (m *member) countsUnproved() bool {
 	return m.cfg.TrustDisk || !m.version.Allows(version.IncarnationProofs)
 }
 
+func (m *member) noteConfirmed() {
+	m.marker.Confirm()
+	m.store.Peers.Confirm()
+	m.guarded.DiskProved.Store(true)
+}
+
 // confirm takes an operator's word that the disk has not been restored. It holds until the next reboot.
 // It fails if the word is not enough for a copy to take part.
 func (m *member) confirm() error {
-	m.marker.Confirm()
-	m.store.Peers.Confirm()
+	m.noteConfirmed()
 	m.log.Warn("an operator has confirmed that this disk was not restored")
 	for deadline := time.Now().Add(witnessPatience); ; time.Sleep(health.Tick) {
 		missing := m.store.Monitor.Status().MissingWitnesses

@@ -21,6 +21,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
 	"tallybrook.example/leasekeeper/internal/rules/auth"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // read gets a key on a new connection.
@@ -72,8 +73,8 @@ func TestARevocationClosesConnectionsAndReachesEveryNodeForGood(t *testing.T) {
 	stopping.Wait()
 	s.nodes[4].start()
 	metrics := "https://" + s.nodes[4].cfg.HTTP + "/metrics"
-	eventually(t, func() error { return mentions(page(other.Dialing(), metrics), "leasekeeper_replicas") })
-	if got := page(leaked.Dialing(), metrics); strings.HasPrefix(got, "200") {
+	eventually(t, func() error { return mentions(page(other.Dialing(), metrics), "has yet to hear") })
+	if got := page(leaked.Dialing(), metrics); strings.HasPrefix(got, "200") || strings.Contains(got, "has yet to hear") {
 		t.Error("a node that started alone took the revoked certificate")
 	}
 }
@@ -167,9 +168,11 @@ func TestTheAuditLogSaysWhoDidWhatAndOutlastsItsNode(t *testing.T) {
 func TestNodesThatMissedARevocationDoNotVouchForEachOther(t *testing.T) {
 	t.Parallel()
 	s, ctx := newSecured(t), t.Context()
-	former := s.issue("former", certs.Admin)
+	former, retired := s.issue("former", certs.Admin), s.issue("retired", certs.Node)
 	stopAll(s.nodes[3:])
-	eventually(t, func() error { return s.revoke(s.admin, 0, former.Key()) })
+	eventually(t, func() error {
+		return errors.Join(s.revoke(s.admin, 0, former.Key()), s.revoke(s.admin, 0, retired.Key()))
+	})
 	stopAll(s.nodes[:3])
 	for _, n := range s.nodes[3:] {
 		n.start()
@@ -184,8 +187,9 @@ func TestNodesThatMissedARevocationDoNotVouchForEachOther(t *testing.T) {
 		"recover": func() string {
 			return fmt.Sprint(invoke(ctx, conn, api.Recovery_ListCopies_FullMethodName, &api.ListCopiesRequest{}))
 		},
-		"locate": func() string { return fmt.Sprint(api.NewKVClient(conn).Locate(ctx, &api.LocateRequest{})) },
-		"leases": func() string { return page(former.Dialing(), "https://"+s.nodes[4].cfg.HTTP+"/v1/leases") },
+		"locate":  func() string { return fmt.Sprint(api.NewKVClient(conn).Locate(ctx, &api.LocateRequest{})) },
+		"metrics": func() string { return page(former.Dialing(), "https://"+s.nodes[4].cfg.HTTP+"/metrics") },
+		"leases":  func() string { return page(former.Dialing(), "https://"+s.nodes[4].cfg.HTTP+"/v1/leases") },
 	} {
 		asking.Go(func() {
 			if got := call(); !strings.Contains(got, "certificates are revoked") {
@@ -198,6 +202,11 @@ func TestNodesThatMissedARevocationDoNotVouchForEachOther(t *testing.T) {
 
 	machine := value(certs.LoadCaller(s.nodes[3].cfg.Certs, certs.Admin))
 	must(t, invoke(ctx, s.conn(machine.Dialing, 4), api.Recovery_ListCopies_FullMethodName, &api.ListCopiesRequest{}))
+	var served error
+	if invoke(ctx, s.conn(retired.Dialing, 4), api.Recovery_ListCopies_FullMethodName, &api.ListCopiesRequest{}) == nil {
+		served = errors.New("a node's revoked key was served")
+	}
+	known.Failure(t, "revoked-node-key", served)
 }
 
 func TestARevocationClosesAnIdleConnectionToTheHTTPPort(t *testing.T) {

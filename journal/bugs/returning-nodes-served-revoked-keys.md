@@ -28,10 +28,13 @@ Until then the node refuses clients and admins alike, also while it waits for a 
 
 ## What it costs, and what is left
 
-A restarted node waits for one read of the placement range, where it waited for its nearest peer. With that range down it waits 1.5 s, and serves no client unless most nodes answer. The proof fails only if every one of those that had saved a revocation has had its disk put back.
+A restarted node waits for one read of the placement range, where it waited for its nearest peer. With that range down it waits 1.5 s, and serves no client unless most nodes answer. A saved list at first counted even from a disk that had been put back. Now it counts only if the reboot marker shows that the node has caught up since its machine started, or the disk is confirmed or trusted.
+So while the placement range is down, rebooted nodes need `node confirm` to count. Release 0.3 would misread that flag of the marker, so until finalizing any kept marker will do.
 
-A node's own key that was revoked still works at a node that missed that. The node must talk to peers in order to catch up, so it cannot refuse them. A node that keeps running while it is cut off also keeps its old list,
-and `/metrics` stays open so that alerts can say why a node is not ready.
+`/metrics` at first stayed open, so that alerts could say why a node is not ready. But it names key groups, so it now waits like the other pages. Such a node shows as down, and `/readyz` says why.
+
+A node's own key that was revoked still works at a node that missed that, which is `revoked-node-key`. No rule at that node can end this. It sees the same whether or not a peer's key was revoked while it was away, and if it refused all peers until it had caught up, no cluster could start.
+To refuse only operators' calls with such a key would gain nothing, since its holder can call as a peer. A node that keeps running while it is cut off also keeps its old list.
 
 **Tests.** `TestNodesThatMissedARevocationDoNotVouchForEachOther` and `TestARevocationClosesAnIdleConnectionToTheHTTPPort` fail without the fix.
 `TestWithoutThePlacementRangeANodeCatchesUpOnlyFromMostNodes` and `TestARevocationIsConfirmedOnlyOnceMostNodesHaveIt` try both sides of each majority.

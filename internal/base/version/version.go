@@ -71,6 +71,8 @@ const (
 	FinalizingClaims
 	// EpochsWithVotes has a voter tell a candidate the highest recovery epoch that it knows of.
 	EpochsWithVotes
+	// ProvedRevocations has the reboot marker show that a node's saved list of revoked keys has not gone back.
+	ProvedRevocations
 	// Redating records when a lease was extended, if its expiration is from clocks that were ahead.
 	Redating
 	// RefillsRefuseIDs lets a range that gets lost keys back from a backup refuse that backup's request IDs.
@@ -99,6 +101,7 @@ var features = [...]struct {
 	SuppliedEntries:       {"fetching entries without a leader", V4},
 	FinalizingClaims:      {"doubting voters that have no name", V4},
 	EpochsWithVotes:       {"telling candidates of recovery epochs", V4},
+	ProvedRevocations:     {"proving a saved list of revocations", V4},
 	Redating:              {"dating a lease afresh", V4},
 	RefillsRefuseIDs:      {"refusing the request IDs of a recent backup", V4},
 	WritesInOrder:         {"logging writes in their order", V4},

@@ -44,7 +44,7 @@ const (
 
 	positionWord, flagsWord = 0, 1
 	// Release 0.3 takes any flag for confirmedFlag, so no other may be set while it could still run.
-	confirmedFlag, finalizingFlag = 1, 2
+	confirmedFlag, finalizingFlag, informedFlag = 1, 2, 4
 )
 
 // vouchesFor reports whether the record is about the directory in which last is the latest start.
@@ -114,6 +114,9 @@ func (m *Marker) Confirmed() bool { return m.start.Flags&confirmedFlag != 0 }
 // Finalizing reports whether an earlier process of this incarnation called NoteFinalizing.
 func (m *Marker) Finalizing() bool { return m.start.Flags&finalizingFlag != 0 }
 
+// Informed reports whether an earlier process of this incarnation called NoteInformed.
+func (m *Marker) Informed() bool { return m.start.Flags&informedFlag != 0 }
+
 // Path returns the marker's file, or nothing if it has none.
 func (m *Marker) Path() string {
 	if m.file == nil {
@@ -158,6 +161,9 @@ func (m *Marker) Confirm() { m.setFlag(confirmedFlag) }
 
 // NoteFinalizing records that the incarnation has taken part in finalizing an upgrade.
 func (m *Marker) NoteFinalizing() { m.setFlag(finalizingFlag) }
+
+// NoteInformed records that the incarnation has caught up with the revoked certificates, and saved them.
+func (m *Marker) NoteInformed() { m.setFlag(informedFlag) }
 
 func (m *Marker) setFlag(flag uint64) {
 	if m.file != nil {

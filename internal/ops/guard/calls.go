@@ -89,7 +89,7 @@ func (g *Guard) InterceptStream(srv any, stream grpc.ServerStream, info *grpc.St
 // that no crash leaves its effect without it.
 func (g *Guard) operate(ctx context.Context, method, detail string, run func() error) error {
 	who, class, action := auth.CallerOf(ctx), auth.ClassOf(method), actionOf(method)
-	if err := g.awaitInformed(ctx, who); err != nil {
+	if err := g.awaitInformed(ctx, who, auth.Admin); err != nil {
 		return status.Error(codes.Unauthenticated, err.Error())
 	}
 	if err := g.checkCall(who, method); err != nil {

@@ -51,8 +51,8 @@ func (g *Guard) BeginPage(r *http.Request) (*http.Request, error) {
 			return nil, r.Context().Err()
 		}
 	}
-	if least == auth.Admin {
-		if err := g.awaitInformed(r.Context(), who); err != nil {
+	if least == auth.Admin || least == auth.Monitor {
+		if err := g.awaitInformed(r.Context(), who, least); err != nil {
 			return nil, err
 		}
 	}

@@ -38,6 +38,7 @@ func (s *Service) Follow(ctx context.Context) {
 	}
 	informed := &s.cfg.Local.informed
 	defer informed.Store(false)
+	defer s.cfg.Local.DiskProved.Store(false)
 	for pause := time.Duration(0); system.Pause(ctx, pause); {
 		switch {
 		case !mayHaveRevoked(s.cfg.Version):
@@ -50,6 +51,9 @@ func (s *Service) Follow(ctx context.Context) {
 		if pause = hurryEvery; informed.Load() {
 			pause = followEvery
 			s.cfg.Local.Revocations.askToSave() // Even an empty file lets the node count after a restart.
+			if list := s.cfg.Local.Revocations; list.saved(list.Known()) {
+				s.cfg.OnCurrent()
+			}
 		}
 	}
 }
@@ -57,7 +61,7 @@ func (s *Service) Follow(ctx context.Context) {
 // catchUp reports whether the node has learned every revocation that was confirmed before the call.
 //
 // The placement range has them all. So do most of the nodes between them, since a revocation is confirmed
-// only once most have saved it. A node counts if it is informed, or still has the list that it saved.
+// only once most have saved it. A node counts if it is informed, or surely has the last list that it saved.
 // Asking every node is costly, so that waits until the range has failed, and some peer is known to count.
 func (s *Service) catchUp(ctx context.Context) bool {
 	reading, cancel := context.WithTimeout(ctx, askWithin)
@@ -100,7 +104,7 @@ func (s *Service) askPeers(ctx context.Context) (counts bool) {
 func (s *Service) exchange(ctx context.Context, nodes []membership.Node, counts func(membership.Node)) {
 	shareRevoked.askAll(ctx, s, nodes, &api.RevokedKeys{Keys: s.Known()}, func(node membership.Node, resp *api.ShareRevokedResponse) {
 		s.cfg.Local.Revocations.Learn(resp.GetRevoked().GetKeys())
-		if resp.Informed || resp.Saved {
+		if resp.Informed || resp.Saved && !resp.DiskUnproved {
 			counts(node)
 		}
 	})

@@ -57,13 +57,17 @@ var leaked = list{{Key: slices.Repeat([]byte{7}, len(auth.KeyID{}))}}
 func TestWithoutThePlacementRangeANodeCatchesUpOnlyFromMostNodes(t *testing.T) {
 	down := func(context.Context, *api.Request) (*api.Response, error) { return nil, errors.New("no majority") }
 	for _, test := range []struct {
-		informed, starting, withFiles int
-		want                          bool
-	}{{0, 8, 0, false}, {1, 1, 0, false}, {4, 4, 0, false}, {5, 0, 0, true}, {0, 8, 4, false}, {0, 5, 5, true}} {
+		informed, starting, withFiles, rebooted int
+		want                                    bool
+	}{
+		{0, 8, 0, 0, false}, {1, 1, 0, 0, false}, {4, 4, 0, 0, false}, {5, 0, 0, 0, true},
+		{0, 8, 4, 0, false}, {0, 5, 5, 0, true}, {0, 5, 5, 1, false}, {0, 6, 6, 1, true},
+	} {
 		synctest.Test(t, func(t *testing.T) {
 			s, peers := firstOfNine(down, test.informed, test.starting)
 			peers[0].Revocations.Learn(leaked)
-			for _, p := range peers[:test.withFiles] {
+			for i, p := range peers[:test.withFiles] {
+				p.DiskProved.Store(i >= test.rebooted)
 				if err := p.Revocations.Load(leaked.encode()); err != nil {
 					t.Fatal(err)
 				}

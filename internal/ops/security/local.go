@@ -22,6 +22,8 @@ type Local struct {
 	Log         *audit.Log
 	Meter       *traffic.Meter
 	Revocations *Revocations
+	// DiskProved means that the disk has not gone back since the node was last informed.
+	DiskProved atomic.Bool
 
 	// keyring is nil without TLS.
 	keyring *certs.Keyring
@@ -52,7 +54,7 @@ func (l *Local) ShareRevoked(ctx context.Context, news *api.RevokedKeys) (*api.S
 	for waiting := len(news.Keys) > 0; waiting && !l.Revocations.saved(known); {
 		waiting = system.Pause(saving, hurryEvery)
 	}
-	resp := &api.ShareRevokedResponse{Revoked: &api.RevokedKeys{Keys: known}, Informed: informed, Saved: l.Revocations.saved(known)}
+	resp := &api.ShareRevokedResponse{Revoked: &api.RevokedKeys{Keys: known}, Informed: informed, Saved: l.Revocations.saved(known), DiskUnproved: !l.DiskProved.Load()}
 	if l.keyring != nil {
 		own := l.keyring.Key()
 		resp.OwnKey = own[:]

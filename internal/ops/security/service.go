@@ -40,6 +40,8 @@ type Config struct {
 	Conn    func(ranges.NodeID) (grpc.ClientConnInterface, error)
 	Do      system.Do
 	Version *version.Gate
+	// OnCurrent is called again and again while the node is informed, and its disk has the list.
+	OnCurrent func()
 }
 
 // Service implements api.SecurityServer.
