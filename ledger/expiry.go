@@ -86,12 +86,38 @@ func (l *Ledger) releaseExpired(ctx context.Context, m Merchant) error {
 		if err != nil {
 			return err
 		}
+		unread := *expired
 		holds, err := expired.take(found.Ops)
-		if err = cmp.Or(err, l.expire(ctx, m, holds)); err != nil {
+		if err != nil {
 			return err
+		}
+		if ended, err := l.expirePage(ctx, m, holds); err != nil {
+			return err
+		} else if !ended {
+			*expired = unread
 		}
 	}
 	return nil
+}
+
+// expirePage is expire, unless the holds are many and another call is ending those of m already. It then waits for that
+// call, and reports that the page must be read again. Otherwise every caller would send the same writes.
+func (l *Ledger) expirePage(ctx context.Context, m Merchant, holds []storedHold) (ended bool, _ error) {
+	if len(holds) > expiredPerBatch {
+		done := make(chan struct{})
+		if other, busy := l.expiring.LoadOrStore(m, done); busy {
+			done, _ = other.(chan struct{})
+			select {
+			case <-done:
+				return false, nil
+			case <-ctx.Done():
+				return false, fmt.Errorf("%w: the expired holds of %s are being ended: %w", client.ErrUnavailable, m.Name(), ctx.Err())
+			}
+		}
+		defer close(done)
+		defer l.expiring.Delete(m)
+	}
+	return true, l.expire(ctx, m, holds)
 }
 
 // expire records the end of holds whose time has passed, unless they have ended already.
@@ -141,6 +167,7 @@ func (l *Ledger) accountAfterExpiry(ctx context.Context, m Merchant) (Account, e
 		if err != nil {
 			return Account{}, err
 		}
+		unread := *expired
 		holds, err := expired.take(found)
 		if err != nil {
 			return Account{}, err
@@ -148,8 +175,10 @@ func (l *Ledger) accountAfterExpiry(ctx context.Context, m Merchant) (Account, e
 		if h.openHolds == 0 || len(holds) == 0 && expired.done() {
 			return m.accountOf(h, found[currency])
 		}
-		if err := l.expire(ctx, m, holds); err != nil {
+		if ended, err := l.expirePage(ctx, m, holds); err != nil {
 			return Account{}, err
+		} else if !ended {
+			*expired = unread
 		}
 		if expired.done() {
 			expired.rest.Start = k.of(dueHolds)

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -172,4 +173,41 @@ func TestAReadOfAnAccountWithAnExpiredHoldWaitsForNoTransfer(t *testing.T) {
 			t.Errorf("%v would wait", req)
 		}
 	}).Account(ctx, buyer)))
+}
+
+func TestATransferFreesTheExpiredHoldsOfAllItsPayers(t *testing.T) {
+	s, ctx := newMarket(t), t.Context()
+	l, transfer := s.ledger(nil), Transfer{ID: "t", Legs: []Leg{{shop, 2 * postAttempts, nil}}}
+	for n := range uint32(2 * postAttempts) {
+		m := Merchant{"north", n}
+		check(t, errors.Join(errorOf(l.Open(ctx, m, "EUR")), errorOf(l.Post(ctx, m, Posting{ID: "p", Amount: 1})), errorOf(l.Hold(ctx, m, order("a", 1)))))
+		transfer.Legs = append(transfer.Legs, Leg{m, -1, new(int64)})
+	}
+	s.stopped.Add(int64(time.Hour))
+	check(t, errorOf(l.Transfer(ctx, transfer)))
+}
+
+func TestCallsThatMeetTheSameExpiredHoldsEndThemOnce(t *testing.T) {
+	s := newMarket(t)
+	for n := range 2 * expiredPerBatch {
+		check(t, errorOf(s.ledger(nil).Hold(t.Context(), buyer, order(fmt.Sprint(n), 1))))
+	}
+	s.stopped.Add(int64(time.Hour))
+	var l *Ledger
+	writes := 0
+	l = s.ledger(func(req *api.Request) {
+		if shape, _ := batch.Check(req); !shape.Writes {
+			return
+		}
+		if writes++; writes == 1 {
+			impatient, cancel := context.WithCancel(t.Context())
+			cancel()
+			_, _ = l.Account(impatient, buyer)
+			_ = l.releaseExpired(impatient, buyer)
+		}
+	})
+	l.serial = true
+	if got, err := l.Account(t.Context(), buyer); err != nil || got.Held != 0 || writes != 2 {
+		t.Errorf("got %+v, %v, after %d writes", got, err, writes)
+	}
 }

@@ -17,6 +17,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -46,9 +47,11 @@ type Ledger struct {
 	undated remembered[*undatedBlocks]
 	// checks are those that follow a recovery, by merchant.
 	checks singleflight.Group
-	sweeps sweeps
-	lists  listCache
-	reads  sharedReads
+	// expiring has a channel for each Merchant of which a call is ending many holds. It is closed after that.
+	expiring sync.Map
+	sweeps   sweeps
+	lists    listCache
+	reads    sharedReads
 	// pause is purgePause, except in tests.
 	pause time.Duration
 	// now is time.Now, except in tests.
@@ -79,7 +82,7 @@ func NewInCluster(kv client.Requester, cluster string) *Ledger {
 }
 
 // NewDeterministic is New for a simulation. The ledger's own clock is now, and a transfer makes its requests
-// one at a time, in a fixed order. Archiving, lists and PostAll still use goroutines and real time.
+// one at a time, in a fixed order. Archiving, lists, PostAll and the ending of very many holds still use goroutines and real time.
 func NewDeterministic(kv client.Requester, now func() time.Time) *Ledger {
 	l := New(kv)
 	l.now, l.serial = now, true

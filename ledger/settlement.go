@@ -206,6 +206,7 @@ func (s *settlement) each(legs []*leg, look func(int, *leg) error) error {
 
 // findAnswers looks for the answers that are still missing, in the archives and, if asked to read them, in the accounts.
 func (s *settlement) findAnswers(ctx context.Context, read bool) error {
+	brokeAFloor := slices.ContainsFunc(s.legs, func(g *leg) bool { return !g.tentative })
 	return s.each(s.unanswered(), func(_ int, g *leg) error {
 		if read {
 			if err := s.read(ctx, g); err != nil || g.answer != nil {
@@ -215,6 +216,10 @@ func (s *settlement) findAnswers(ctx context.Context, read bool) error {
 		record, err := s.l.prepare(ctx, g.m, &g.attempt)
 		if record != nil {
 			return s.found(ctx, g, record)
+		}
+		if err == nil && brokeAFloor && g.Floor != nil && !g.mayDecline() {
+			// A transaction names only one leg that is short, so finding each in turn would use up the attempts.
+			return s.l.releaseExpired(ctx, g.m)
 		}
 		return err
 	})
