@@ -9,3 +9,8 @@ They were found by reading, before 0.3 was released.
 | The data `x;=1+1` | Split at semicolons, as spreadsheets do in many countries, the line had a formula in a cell of its own | The same quoting, with the semicolon escaped. CSV's own quotes would not be at the start of a cell there |
 
 **Tests.** `TestABadRowIsNamed` and `FuzzExport`. No real spreadsheet was tried.
+
+## Found by a later independent test, by a model
+
+Data that looked like a statement's escape was unescaped in any file, so `"C:\reports\april"` was stored with a carriage return. Only a statement's data is unescaped now. One that has lost the columns by which it is known keeps its escapes.
+The columns `Currency (ISO)` and `Transaction Type` were ignored, and are now checked. `TestOnlyAStatementsDataHasEscapes` and `TestLongerNamesOfTheCurrencyAndTheTypeCount` failed before this.

@@ -47,7 +47,7 @@ func (h header) parseID(cell string) (string, error) {
 }
 
 func (h header) parseData(cell string) string {
-	if h.mayKeepApostrophe(cell) {
+	if !h.statement {
 		return cell
 	}
 	return fromTextCell(cell)

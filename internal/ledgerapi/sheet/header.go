@@ -17,7 +17,10 @@ var (
 	optionalColumns = []string{"time", "data", "currency"}
 )
 
-var currencyColumn = regexp.MustCompile(`^(?:currency\PL?code|ccy)$`)
+var currencyColumn = regexp.MustCompile(`^(?:currency(?:\PL*(?:iso|code))+\PL*|iso\PL?currency(?:\PL?code)?|ccy)$`)
+
+// typeColumn leaves out "card type", whose debit is a kind of card.
+var typeColumn = regexp.MustCompile(`^(?:(?:transaction|txn|entry)\PL?)?type$`)
 
 // signColumn matches banks' names for a column that gives the sign of amounts which have none.
 var signColumn = regexp.MustCompile(`^(?:(?:debit|credit|dr|cr|d|c|cdt|dbt)(?:\PL|or)*){2}(?:ind|indicator|flag)?$|^(?:sign|direction)$`)

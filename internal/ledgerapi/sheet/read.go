@@ -139,8 +139,10 @@ func (h header) parse(cells []string) (row Row, sign kindSign, err error) {
 	if row.Amount, err = ParseAmount(cell("amount")); err != nil {
 		return row, sign, err
 	}
-	if kind := cell("type"); row.Amount > 0 && (strings.EqualFold(kind, "debit") || strings.EqualFold(kind, "dr")) {
-		return row, sign, fmt.Errorf("its type is %s, but its amount is a credit: give each debit a negative amount, or remove the column type", kind)
+	for i, name := range h.names {
+		if kind := strings.TrimSpace(cells[i]); row.Amount > 0 && (strings.EqualFold(kind, "debit") || strings.EqualFold(kind, "dr")) && typeColumn.MatchString(name) {
+			return row, sign, fmt.Errorf("its type is %s, but its amount is a credit: give each debit a negative amount, or remove the column %s", kind, name)
+		}
 	}
 	if row.Time, err = parseTime(cell("time")); err != nil {
 		return row, sign, err

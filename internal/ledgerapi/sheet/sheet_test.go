@@ -195,3 +195,21 @@ func TestOtherFilesMayHaveColumnsLikeAStatements(t *testing.T) {
 		t.Errorf("got %q, %v", describe(got), err)
 	}
 }
+
+func TestOnlyAStatementsDataHasEscapes(t *testing.T) {
+	for _, data := range []string{`"C:\reports\april"`, `" hello "`, "'-5 degrees' he said"} {
+		got, err := readRows([]byte("account,id,amount,data\neast/1,a,5,\"" + strings.ReplaceAll(data, `"`, `""`) + `"`))
+		if err != nil || string(got.Rows[0].Data) != data {
+			t.Errorf("%s gave %s, %v", data, describe(got), err)
+		}
+	}
+}
+
+func TestLongerNamesOfTheCurrencyAndTheTypeCount(t *testing.T) {
+	if got, err := readRows([]byte("account,id,amount,Currency (ISO)\neast/1,a,5,JPY")); err != nil || got.Rows[0].Currency != "JPY" {
+		t.Errorf("got %q, %v", describe(got), err)
+	}
+	if _, err := readRows([]byte("account,id,amount,Transaction Type\neast/1,a,5,Debit")); err == nil {
+		t.Error("a debit passed for a credit")
+	}
+}
