@@ -66,3 +66,15 @@ func TestALostHistoryThatAddsUpIsNoticedWithNoFingerprint(t *testing.T) {
 	c.recover(&c.archive, kept)
 	known.Failure(t, "archives-of-the-first-release", postedAgain(t, c, "new"))
 }
+
+func TestALegInAnAccountInsideAnArchiveIsNotLost(t *testing.T) {
+	l, ctx, hidden := newMarket(t).ledger(nil), t.Context(), Merchant{"west/{00000009~e/a", 5}
+	k := hidden.keys() // Release 0.3 opened such accounts.
+	check(t, errorOf(l.runOnHead(ctx, hidden, k.fenceIfNew(), k.touchHead(), client.Put(k.of(currencyKey), []byte("EUR")))))
+	check(t, errorOf(l.Transfer(ctx, Transfer{ID: "a", Legs: []Leg{{hidden, -5, nil}, {shop, 5, nil}}})))
+	torn, err := l.TornTransfers(ctx)
+	if check(t, err); len(torn) > 0 {
+		err = errors.New("a whole transfer is called torn")
+	}
+	known.Failure(t, "leg-inside-an-archive", err)
+}

@@ -18,3 +18,7 @@ Counting them was rejected: an archived ID can be exactly such a key, and findin
 ## Tests
 
 `TestNoAccountIsOpenedWhereAListingWouldMissIt`.
+
+## What is left
+
+A later independent test, by a model, found that `reconcile --all` calls such an account's transfers torn, even the one that empties it. Finding the account means reading into every archive, which was not built. `TestALegInAnAccountInsideAnArchiveIsNotLost` is marked `leg-inside-an-archive`.

@@ -24,3 +24,8 @@ An archiver hashes each entry's ID, and reads the group once more for each page 
 ## Tests
 
 `TestALostHistoryThatAddsUpDoesNotPassForTheOneThatSurvived` and `TestEntriesThatAddUpDoNotPassForThoseOfAHistoryThatHasReturned` in `ledger`. Both failed before the fix.
+
+## Why format 1 stays open
+
+Take two histories that 0.1 archived, with the same amounts and the same newest entry. They leave the same keys in the group, so an archive that has gone back to the lost one is exactly the sound archive of that history. No check can refuse it without refusing every sound account of 0.1 after a restore.
+Hashing the old archive at the upgrade would protect only against recoveries that come after that, and was not built. The mark is `archives-of-the-first-release`.
