@@ -38,3 +38,4 @@ To refuse only operators' calls with such a key would gain nothing, since its ho
 
 **Tests.** `TestNodesThatMissedARevocationDoNotVouchForEachOther` and `TestARevocationClosesAnIdleConnectionToTheHTTPPort` fail without the fix.
 `TestWithoutThePlacementRangeANodeCatchesUpOnlyFromMostNodes` and `TestARevocationIsConfirmedOnlyOnceMostNodesHaveIt` try both sides of each majority.
+The first of those failed now and then, because the four peers that a node asks first could include a decommissioned one, and so none that counts. Such nodes are no longer asked.

@@ -3,6 +3,7 @@ package security
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -93,8 +94,9 @@ func (s *Service) readRange(ctx context.Context) bool {
 }
 
 // askPeers exchanges lists with a few other nodes, and reports whether any of them counts.
+// It wastes no question on decommissioned ones, which may have been switched off.
 func (s *Service) askPeers(ctx context.Context) (counts bool) {
-	peers := neighbours(s.members(), s.cfg.Node)
+	peers := slices.DeleteFunc(neighbours(s.members(), s.cfg.Node), func(n membership.Node) bool { return n.Decommissioning })
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	s.exchange(ctx, peers[:min(len(peers), peersAsked)], func(membership.Node) { counts = true })
 	return counts
