@@ -17,6 +17,8 @@ The alternatives below were weighed on paper, and not built.
 | How is memory taken back? | Close the connection of a caller that has stalled while others wait | Ending its call. gRPC keeps what it has queued for a stream until the client reads it or the connection closes |
 | What has stalled? | Under 64 KiB in 3 s of shortage | A limit on age. Forty slow callers would cut each other off for ever |
 
-## A wrong guess
+## Wrong guesses
 
 The first plan counted messages in the registrar that already counts responses. That wraps the guard's stream, which checks a ledger feed's accounts in its own `RecvMsg`, so reading past it would have skipped the check. The inbox is the server's first interceptor instead.
+
+The first version also [cut off slow readers](bugs/slow-readers-were-cut-off.md).

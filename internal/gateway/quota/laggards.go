@@ -44,7 +44,7 @@ func (l *Laggards) Await(link Link) (done func()) {
 	if link.Moved == nil {
 		return func() {}
 	}
-	t := &transfer{Link: link, moved: link.Moved()}
+	t := &transfer{Link: link}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if !l.reviewing {

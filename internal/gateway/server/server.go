@@ -89,8 +89,8 @@ func New(cfg Config) *Server {
 	controller := cfg.Store.Admission()
 	return &Server{
 		cfg: cfg, controller: controller, locating: controller.NewClient(nil),
-		arriving: quota.Laggards{Short: controller.ShortOfRoomToArrive},
-		unsent:   unsent{controller: controller, readers: quota.Laggards{Short: controller.ShortOfRoomToRespond}},
+		arriving: quota.Laggards{Short: shortage(controller, controller.ShortOfRoomToArrive)},
+		unsent:   unsent{controller: controller, readers: quota.Laggards{Short: shortage(controller, controller.ShortOfRoomToRespond)}},
 		seals:    seals{cluster: cfg.Cluster, signer: cmp.Or[Signer](cfg.Signer, checksum{})},
 	}
 }

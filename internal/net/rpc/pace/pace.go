@@ -96,6 +96,9 @@ func ConnOf(ctx context.Context) *Conn {
 	return nil
 }
 
+// NetConn returns the connection below TLS. It must not be read or written.
+func (c *Conn) NetConn() net.Conn { return c.socket }
+
 // Close never waits, and may be repeated.
 func (c *Conn) Close() { _ = c.socket.Close() } // It fails only if it is repeated.
 
