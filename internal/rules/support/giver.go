@@ -47,7 +47,6 @@ func (g *Giver) Heartbeat(process ranges.ProcessID, sent clock.Time, arrived, no
 	if arrived.Add(length) <= now || sent.Mono <= g.promise.Heartbeat.Mono {
 		return false
 	}
-	g.lapse(now)
 	if g.promise.Streak == 0 {
 		g.began = max(now, g.began+1)
 		g.promise.Streak = g.began
@@ -57,12 +56,10 @@ func (g *Giver) Heartbeat(process ranges.ProcessID, sent clock.Time, arrived, no
 	return true
 }
 
-// lapse ends the streak if every promise has run out.
-func (g *Giver) lapse(now clock.Mono) {
-	if now >= g.until {
-		g.endStreak()
-	}
-}
+// lapsed reports whether every promise has run out. That alone does not end the streak: until somebody has been
+// told so, it is as if the promises in between had been lost. A new streak costs the peer an entry
+// in each of its ranges, and a peer that was only short of CPU would be late again for that work.
+func (g *Giver) lapsed(now clock.Mono) bool { return now >= g.until }
 
 // endStreak also drops the names. They are not needed in a later streak, which no holder
 // that has been replaced can prove.
@@ -71,7 +68,7 @@ func (g *Giver) endStreak() { g.promise, g.open = Promise{Heartbeat: g.promise.H
 // Promise returns what to tell the peer's process at now. Its names are good until the
 // Giver is next used.
 func (g *Giver) Promise(process ranges.ProcessID, now clock.Mono) Promise {
-	if g.lapse(now); process != g.process || g.promise.Streak == 0 {
+	if process != g.process || g.promise.Streak == 0 || g.lapsed(now) {
 		return Promise{}
 	}
 	return g.promise
@@ -84,7 +81,8 @@ func (g *Giver) Ask(q Question, now clock.Mono) (until clock.Mono, named bool) {
 		return g.formerUntil, false
 	}
 	until = max(g.until, g.formerUntil)
-	if g.lapse(now); g.promise.Streak == 0 {
+	if g.promise.Streak == 0 || g.lapsed(now) {
+		g.endStreak()
 		return until, false
 	}
 	name := Name{q.Range, q.Term}

@@ -27,8 +27,9 @@ func TestSecondHeartbeat(t *testing.T) {
 		arrived, now, length, streak, until clock.Mono
 	}{
 		{"just in time", period - 1, period - 1, period, 0, 2*period - 1},
-		{"as the promise ends", period, period, period, period, 2 * period},
-		{"in time, but handled after an answer could have come due", period - 1, period, period, period, 2*period - 1},
+		{"as the promise ends", period, period, period, 0, 2 * period},
+		{"long after it has ended", 9 * period, 9 * period, period, 0, 10 * period},
+		{"in time, but handled after it has ended", period - 1, period, period, 0, 2*period - 1},
 		{"a short promise does not shorten the first", 5, 5, 10, 0, period},
 	} {
 		g := supporting()
@@ -37,6 +38,32 @@ func TestSecondHeartbeat(t *testing.T) {
 		if until, _ := g.Ask(about(1), start+c.now); p.Streak != start+c.streak || p.Heartbeat != at(2) || p.Length != c.length.Sub(0) || until != start+c.until {
 			t.Errorf("%s: promises %+v until %d", c.name, p, until-start)
 		}
+	}
+}
+
+// An answer that names no range leaves the end of the streak as the only bar to the old holder.
+func TestAQuestionDuringALapseEndsTheStreak(t *testing.T) {
+	for _, arrived := range []clock.Mono{period - 1, period} {
+		g := supporting()
+		if until, named := g.Ask(about(1), start+period); until != start+period || named {
+			t.Errorf("it answers %d, and named is %t", until-start, named)
+		}
+		g.Heartbeat(1, at(2), start+arrived, start+period, MaxLength)
+		if p := g.Promise(1, start+period); p.Streak != start+period {
+			t.Errorf("after a heartbeat that arrived at %d it promises %+v", arrived, p)
+		}
+	}
+}
+
+func TestANameOutlastsALapse(t *testing.T) {
+	g := supporting()
+	g.Ask(about(1), start)
+	if p := g.Promise(1, start+period); p.Streak != 0 {
+		t.Errorf("during the lapse it promises %+v", p)
+	}
+	g.Heartbeat(1, at(2), start+2*period, start+2*period, MaxLength)
+	if p := g.Promise(1, start+2*period); p.Streak != start || !slices.Equal(p.Names, []Name{{1, 5}}) {
+		t.Errorf("after the lapse it promises %+v", p)
 	}
 }
 

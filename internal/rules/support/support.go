@@ -2,10 +2,10 @@
 // and not for each range.
 //
 // On each heartbeat from a peer's process, a node promises to support it for some
-// length of time. An unbroken run of promises is a streak, which other systems call a
-// support epoch. A candidate for a range's leadership puts a question to each voter,
-// which from then on names the range in its promises, and answers how long its earlier
-// promises have to run.
+// length of time. A run of promises is a streak, which other systems call a support
+// epoch. A candidate for a range's leadership puts a question to each voter, which from
+// then on names the range in its promises, and answers how long its earlier promises
+// have to run. If they have all run out, it ends the streak instead.
 //
 // Three rules are the caller's:
 //
@@ -78,7 +78,7 @@ type Receipt struct {
 // Epoch counts the streaks that a process has learned of, from all its peers.
 type Epoch uint64
 
-// Streak is one peer's unbroken support for this process. Counts is safe from any
+// Streak is one peer's run of promises to this process. Counts is safe from any
 // goroutine.
 type Streak struct {
 	// Epoch orders learning of the streak against proposing an entry.

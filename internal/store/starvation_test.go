@@ -1,0 +1,33 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/support"
+)
+
+// holdUp lets time pass in which no store has a turn.
+func (c *cluster) holdUp(length time.Duration) {
+	c.clockMu.Lock()
+	defer c.clockMu.Unlock()
+	c.now = c.now.Add(length)
+}
+
+func TestPromisesThatLapseWithNoElectionCostNoRenewal(t *testing.T) {
+	c, holder := newCluster(t, voters(3)...)
+	c.advance(time.Second)
+	renewals := holder.loop.Counters.RenewalEntries + 1
+	c.await("a renewal", func() bool { return holder.loop.Counters.RenewalEntries == renewals })
+	c.advance(5 * health.Tick)
+
+	c.holdUp(support.MaxLength + health.Tick)
+	if holder.serving() {
+		t.Fatal("it serves on promises that have run out")
+	}
+	c.await("the holder to serve again", holder.serving)
+	if extra := holder.loop.Counters.RenewalEntries - renewals; extra != 0 || holder.loop.Counters.Acquisitions != 1 {
+		t.Errorf("the lapse cost %d renewals and %d acquisitions", extra, holder.loop.Counters.Acquisitions-1)
+	}
+}
