@@ -1,6 +1,6 @@
 # A region's return at full load can overload the cluster for minutes
 
-**Found by** the fault suite. It is open. [Several of its causes have been traced and fixed](../returns.md).
+**Found by** the fault suite. It is open. [Several of its causes have been traced and fixed](../returns.md). [A later trace](lateness-undoes-leases.md) names the loop that keeps it going, and has a patch to start from.
 
 ## How it showed
 
