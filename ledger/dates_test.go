@@ -154,6 +154,7 @@ func TestAHistoryFromRelease02IsSearchedOnlyOnce(t *testing.T) {
 	t.Parallel()
 	s, requests := newMarket(t), 0
 	l := s.ledger(func(*api.Request) { requests++ })
+	l.serial = true
 	for n := range 5 * datedBlock {
 		postAsOf02(t, l, shop, Posting{ID: fmt.Sprint(n), Time: noonOf(monday)})
 	}
