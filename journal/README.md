@@ -23,6 +23,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [lagging-transferee](lagging-transferee.md) | Keeping leases from replicas that wait for snapshots, and other runs with full ranges |
 | [overload](overload.md) | Keeping leases through an overload |
 | [admission](admission.md) | One fair queue, metered work, and a limit on writes in flight |
+| [quotas](quotas.md) | Budgets for streamed requests and feeds, and a share of them for each caller |
 | [windows](windows.md) | A backlog waits in the client, and seven controls go. Floods, and 10,000 clients |
 | [heirs-by-capacity](heirs-by-capacity.md) | How a node measures its room, how followers agree on a successor, and why leases now seldom move |
 | [election-storms](election-storms.md) | Where a failover's time goes, relayed entries, quicker moves, and two ways of ordering elections that did not help |
