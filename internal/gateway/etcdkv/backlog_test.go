@@ -86,7 +86,8 @@ func drainBacklog(t *testing.T) {
 	busy.Store(true)
 	send(calls)
 	// The default window holds two replies, so it would have to be renewed 100 times.
-	if writes := late.Load(); writes > calls/8 {
+	// A grown one takes three or four writes, depending on how the goroutines interleave.
+	if writes := late.Load(); writes > 8 {
 		t.Errorf("the client had to write %d times to get %d replies", writes, calls)
 	}
 }

@@ -100,6 +100,7 @@ func TestTheNodesKeepaliveSparesALongReplyToAClientWithWideWindows(t *testing.T)
 type dialer func(string, Security, Connector, ...grpc.DialOption) (*grpc.ClientConn, error)
 
 // echoSlowly sends 1 MB there and back over a trickle, and reports a connection that did not last.
+// The call itself must succeed.
 func echoSlowly(t *testing.T, dial dialer, security Security, options ...grpc.DialOption) error {
 	defer time.Sleep(time.Second) // A last read of the link may be asleep.
 	link, server := trickleListener{bufconn.Listen(streamWindow)}, NewServer(security, grpc.UnknownServiceHandler(echo))
@@ -112,7 +113,7 @@ func echoSlowly(t *testing.T, dial dialer, security Security, options ...grpc.Di
 	defer conn.Close()
 	sent, got := wrapperspb.Bytes(slices.Repeat([]byte("0123456789"), 100_000)), new(wrapperspb.BytesValue)
 	if err := conn.Invoke(t.Context(), "/test/Echo", sent, got); err != nil {
-		return err
+		t.Fatal(err)
 	}
 	if !slices.Equal(got.Value, sent.Value) {
 		t.Error("the message has changed")

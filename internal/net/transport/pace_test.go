@@ -19,7 +19,8 @@ func pump(t *testing.T, p *pacer, lasting time.Duration, moved func()) float64 {
 }
 
 func TestSnapshotsFindTheRateThatADiskCanSpare(t *testing.T) {
-	for _, capacity := range []float64{20e6, 125e6, 500e6} {
+	// The slowest disk takes 100 ms for toleratedBytes alone, and its queue grows until the next revision.
+	for capacity, limit := range map[float64]time.Duration{20e6: 115 * time.Millisecond, 125e6: 45 * time.Millisecond, 500e6: 40 * time.Millisecond} {
 		synctest.Test(t, func(t *testing.T) {
 			// The disk takes any amount into its queue, as the page cache does.
 			freeAt := time.Now()
@@ -32,7 +33,7 @@ func TestSnapshotsFindTheRateThatADiskCanSpare(t *testing.T) {
 			p := newPacer(0, queued)
 			pump(t, p, 5*time.Second, write)
 			longest = 0
-			if reached := pump(t, p, 5*time.Second, write); reached < 0.8*capacity || longest > 125*time.Millisecond {
+			if reached := pump(t, p, 5*time.Second, write); reached < 0.8*capacity || longest > limit {
 				t.Errorf("a disk of %.0f MB/s was given %.0f MB/s, and had a queue of %v", capacity/1e6, reached/1e6, longest)
 			}
 		})

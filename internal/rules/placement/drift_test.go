@@ -10,17 +10,21 @@ import (
 )
 
 func TestARegionStaysEvenAsNodesComeAndGo(t *testing.T) {
-	if err := churn(newModel(t, 2400, 12, 12, 12)); err != nil {
+	if err := churn(newModel(t, 2400, 12, 12, 12)).overPercent(4); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestALargeRegionWithFewReplicasStaysEven(t *testing.T) {
-	known.Failure(t, "uneven-with-few-replicas", churn(newModel(t, 1200, 30, 30, 30)))
+	worst := churn(newModel(t, 1200, 30, 30, 30))
+	known.Failure(t, "uneven-with-few-replicas", worst.overPercent(4))
+	if err := worst.overPercent(10); err != nil {
+		t.Error(err)
+	}
 }
 
-// churn has each region lose a node and gain two, four times, and reports the worst gap if it is over 4%.
-func churn(m *model) error {
+// churn has each region lose a node and gain two, four times, and returns the figures with the worst gap.
+func churn(m *model) figures {
 	random := rand.New(rand.NewPCG(1, 0))
 	var worst figures
 	for step := range 12 {
@@ -39,8 +43,13 @@ func churn(m *model) error {
 			worst = f
 		}
 	}
-	if worst.spread > worst.fullest/25 {
-		return fmt.Errorf("one node has %d replicas and another of its region %d, which is over 4%% fewer", worst.fullest, worst.fullest-worst.spread)
+	return worst
+}
+
+// overPercent reports a gap of more than that share of the fullest node's replicas.
+func (f figures) overPercent(limit int) error {
+	if f.spread > f.fullest*limit/100 {
+		return fmt.Errorf("one node has %d replicas and another of its region %d, which is over %d%% fewer", f.fullest, f.fullest-f.spread, limit)
 	}
 	return nil
 }

@@ -147,8 +147,11 @@ func TestASnapshotLeavesRoomToCompact(t *testing.T) {
 	to := open(t, Options{FS: fs, Dir: "state", SpareBytes: spare})
 	fs.free.Store(spare)
 	var crowded error
-	if _, err := to.install(from.snapshot(st)); !errors.Is(err, syscall.ENOSPC) {
+	switch _, err := to.install(from.snapshot(st)); {
+	case err == nil:
 		crowded = errors.New("it was given the last room that a compaction could have used")
+	case !errors.Is(err, syscall.ENOSPC):
+		t.Error(err)
 	}
 	known.Failure(t, "recover-fills-the-disk", crowded)
 }

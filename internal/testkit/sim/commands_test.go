@@ -134,6 +134,8 @@ var commands = map[string]func(s *script, args []string){
 	"holder": (*script).holder,
 	"leases": (*script).leasesAt,
 	"status": (*script).status,
+	// holders GROUP,GROUP... lists their holders, by name.
+	"holders": (*script).holders,
 	// clogged lists the nodes that take themselves to be.
 	"clogged": (*script).clogged,
 	// changes says whether any lease has been acquired since mark, and elections the

@@ -8,31 +8,42 @@ import (
 	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
-// lastWord runs commands, and returns the last thing that they say.
-func lastWord(t *testing.T, commands string) string {
+// words runs commands, and returns what they say.
+func words(t *testing.T, commands string) []string {
 	t.Helper()
 	s := &script{world: newWorld(1), names: make(map[string]*machine)}
 	defer s.close()
 	if v := attempt(func() { s.run("repeat 1: " + commands) }); v != nil {
 		t.Fatal(v.what)
 	}
-	return s.said[len(s.said)-1]
+	return s.said
 }
 
 func TestALiveMajorityServesThoughOneOfItHasRebooted(t *testing.T) {
 	t.Parallel()
+	said := words(t, "cluster machines=5; kill north; reboot west; lift; advance 10s; holder east/{00}; waiting east/{00}; start north; recover")
 	var err error
-	if got := lastWord(t, "cluster machines=5; kill north; reboot west; lift; advance 10s; holder east/{00}"); strings.Contains(got, "not served") {
-		err = fmt.Errorf("10 s after the reboot, %s", got)
+	if strings.Contains(said[0], "not served") {
+		err = fmt.Errorf("10 s after the reboot, %s", said[0])
+		if !strings.HasSuffix(said[1], "west unproved") {
+			t.Errorf("%v, and not for want of proof: %s", err, said[1])
+		}
 	}
 	known.Failure(t, "waits-after-a-reboot", err)
+	if said[2] != "every range is served in time" {
+		t.Errorf("once the other replicas are back, %s", said[2])
+	}
 }
 
 func TestAThawedRegionGivesNoStaleRead(t *testing.T) {
 	t.Parallel()
-	const commands = "cluster; name H holder east/{00}; put east/{00} 6; cut east <-> others; freeze-machine east; put east/{00} 7; lift; get east/{00} at=H stamp=no"
+	const commands = "cluster; name H holder east/{00}; put east/{00} 6; cut east <-> others; freeze-machine east; put east/{00} 7; lift; "
+	const read = "get east/{00} at=H stamp=no"
+	if got := words(t, commands+"advance 500ms; "+read)[2]; got == "get: 6" {
+		t.Errorf("500 ms after the thaw, a read is still stale: %s", got)
+	}
 	var err error
-	if got := lastWord(t, commands); got == "get: 6" {
+	if got := words(t, commands+read)[2]; got == "get: 6" {
 		err = fmt.Errorf("7 was acknowledged, and then came %s", got)
 	}
 	known.Failure(t, "two-frozen-machines", err)
@@ -42,12 +53,17 @@ func TestAThawedRegionGivesNoStaleRead(t *testing.T) {
 func TestAMajorityThatNeedsMuchDataHasALeaseInTime(t *testing.T) {
 	t.Parallel()
 	const commands = "cluster machines=5 ranges=1 log=200 ballast=yes; kill west; traffic 200; advance 15s; traffic 0; " +
-		"kill north; throttle west <- others 12ms; start west; advance 10s; holder east/{00}"
+		"kill north; throttle west <- others 12ms; start west; advance 10s; holder east/{00}; advance 15s; holder east/{00}"
+	said := words(t, commands)
 	var err error
-	if got := lastWord(t, commands); strings.Contains(got, "not served") {
-		err = fmt.Errorf("10 s after a majority was running, %s", got)
+	if strings.Contains(said[0], "not served") {
+		err = fmt.Errorf("10 s after a majority was running, %s", said[0])
 	}
 	known.Failure(t, "majority-needs-snapshots", err)
+	// The snapshot needs 15 s of the link, and the usual 10 s apply from then.
+	if strings.Contains(said[1], "not served") {
+		t.Errorf("25 s after a majority was running, %s", said[1])
+	}
 }
 
 func TestAMajorityThatMissedFinalizingCountsNoRestoredDisk(t *testing.T) {

@@ -37,6 +37,17 @@ func (s *script) hammer(args []string) {
 	}
 }
 
+func (s *script) holders(args []string) {
+	var names []string
+	for name := range strings.SplitSeq(args[0], ",") {
+		if p := s.leases.holder(groupNamed(name)); p != nil {
+			names = append(names, s.nameOf(p.machine))
+		}
+	}
+	slices.Sort(names)
+	s.say("they are served by %v", names)
+}
+
 // prober is a client that keeps one group busy. Like the Go client, it leaves a holder that has
 // been dead for the shortest timeout, and goes through another replica.
 type prober struct {

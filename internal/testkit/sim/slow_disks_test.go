@@ -18,6 +18,10 @@ func TestSystemRangesHaveLeasesWhileAllSyncsTakeTwoSeconds(t *testing.T) {
 	t.Parallel()
 	const commands = "cluster; traffic 20; advance 3s; slow-syncs all 2s; advance 3s"
 	known.Failure(t, "majority-of-very-slow-disks", gapAfter(t, 1, commands, systemLimit, isSystem))
+	// The usual limit applies again once the last slow sync has ended.
+	if err := gapAfter(t, 1, commands+"; advance 3s; lift; advance 2s", systemLimit, isSystem); err != nil {
+		t.Errorf("with quick disks again, %v", err)
+	}
 }
 
 // With the west down, the system ranges need a slow disk for their majority.
@@ -25,6 +29,9 @@ func TestSystemRangesHaveLeasesWhileABareMajorityNeedsASlowDisk(t *testing.T) {
 	t.Parallel()
 	const commands = "cluster; traffic 20; advance 3s; slow-syncs north 850ms; advance 3s; kill west"
 	known.Failure(t, "majority-of-very-slow-disks", gapAfter(t, 1, commands, systemLimit, isSystem))
+	if err := gapAfter(t, 1, commands, userLimit, isSystem); err != nil {
+		t.Error(err)
+	}
 }
 
 // With seed 6 the slow node stands with a short log, and cannot win without the replica that refuses it.
