@@ -63,7 +63,7 @@ A cluster that never trusted a disk stores and sends nothing more. None of the f
 
 - A range that once trusted disks writes about 1 KB at each acquisition, for good.
 - While disks are trusted, a follower drops a new leader's append until the writes that it would cut are synced. That can add a sync and a resend to a failover.
-- If a voter neither returns nor is replaced, or a survivor of a recovery was behind, a file that may be harmless waits for an operator.
+- If a voter does not return and is neither replaced nor [decommissioned](bugs/alarm-outlasts-a-decommission.md), or a survivor of a recovery was behind, a file that may be harmless waits for an operator.
 - `untraced/` is bounded only by the disk. Its copies are [compressed](bugs/saved-copies-outgrow-their-data.md).
 
 ## What remains

@@ -82,7 +82,7 @@ func (m *member) saveMisleaders(ctx context.Context) {
 
 func (m *member) replaced(peer ranges.NodeID) bool {
 	record, _ := m.tracker.View().Node(peer)
-	return record.Gone() && !record.Lost
+	return record.Retired()
 }
 
 // excused reports whether a copy need not wait for a peer. That takes an operator's

@@ -59,6 +59,9 @@ type Marks struct {
 // place. Its address may now be that node's.
 func (n Node) Gone() bool { return n.ReplacedBy != 0 }
 
+// Retired reports whether other nodes are to have all its replicas, with no recovery.
+func (n Node) Retired() bool { return (n.Gone() || n.Decommissioning) && !n.Lost }
+
 // Staying reports whether the node is meant to keep replicas.
 func (n Node) Staying() bool { return n.Version != 0 && !n.Gone() && !n.Decommissioning }
 

@@ -80,16 +80,18 @@ func (s *Service) shelfOfUntraced(desc *ranges.Descriptor) Shelf {
 	return Shelf{awaits: awaits}
 }
 
-// awaitedRun is runTogether for a Shelf's nodes. One that has been replaced will never run again, so the
+// awaitedRun is runTogether for a Shelf's nodes. One that has been replaced may never run again, so the
 // others speak for it if they are a majority. They then include a node of each history that it could have
 // joined, and those two compare what they saw of it when they meet.
 func (s *Service) awaitedRun(awaits string) (seem, met bool) {
 	voters := awaited(awaits)
-	left := slices.DeleteFunc(slices.Clone(voters), s.soundlyReplaced)
-	if 2*len(left) <= len(voters) || slices.ContainsFunc(voters, s.suspects) {
+	if slices.ContainsFunc(voters, s.suspects) {
 		return false, false
 	}
-	return s.runTogether(left)
+	if left := slices.DeleteFunc(slices.Clone(voters), s.soundlyReplaced); 2*len(left) > len(voters) {
+		return s.runTogether(left)
+	}
+	return s.runTogether(voters) // Nodes that are being decommissioned may still run.
 }
 
 func (s *Service) suspects(node ranges.NodeID) bool {

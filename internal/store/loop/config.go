@@ -80,7 +80,7 @@ type Config struct {
 	Copied bool
 	// Excused, if set, names the peers that a copy does not wait for. It must not block.
 	Excused func(ranges.NodeID) bool
-	// Replaced, if set, names the peers whose places new nodes have taken, with no recovery. It must not block.
+	// Replaced, if set, names the peers that have been succeeded or decommissioned, with no recovery. It must not block.
 	Replaced func(ranges.NodeID) bool
 	// Suspects, if set, names the peers that may have lost writes, although this node has no proof. It must not block.
 	Suspects func(ranges.NodeID) bool
