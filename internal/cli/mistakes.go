@@ -29,7 +29,7 @@ func refuseMistakes(cmd *cobra.Command, line []string) error {
 		return nil
 	})
 	if err != nil && cmd.HasSubCommands() {
-		return fmt.Errorf("%w: flags go after the last word of the command", err)
+		return fmt.Errorf("%w: name a command, and put flags after its last word", err)
 	}
 	return err
 }

@@ -44,7 +44,7 @@ before the cluster is created, run them all with --check first.
 	check := cmd.Flags().Bool("check", false, "only check the backup, with no cluster")
 	noPlacement := cmd.Flags().Bool("no-placement", false, "leave out the placement policies, for a cluster with other regions")
 	partial := cmd.Flags().Bool("partial", false, "restore a partial backup, whose missing keys will be unavailable")
-	mixed := cmd.Flags().Bool("mixed-moments", false, "restore a backup that version 0.1 made, whose ranges are from different moments, or leave out the transactions that a partial backup cannot decide")
+	mixed := cmd.Flags().Bool("mixed-moments", false, "restore a backup that version 0.1 made, whose ranges are from different moments")
 	revoked := cmd.Flags().StringArray("revoked", nil, "also apply the revocations that 'cert revoke' saved in this `DIR` (can be repeated)")
 	var at momentFlag
 	cmd.Flags().Var(&at, "at", "restore a continuous backup as it was at this time, such as 2027-01-08T14:30:00Z")
@@ -76,7 +76,8 @@ before the cluster is created, run them all with --check first.
 		}
 		defer source.Close()
 		printCaveats(cmd, source.Manifest)
-		settleUndecided(cmd, source, *mixed)
+		// A repeat goes on from the last key loaded, so every run must load the same keys.
+		settleUndecided(cmd, source, false)
 		if source.LostRevocations && !*partial {
 			return fmt.Errorf("%w\nNothing was changed", backup.ErrLostRevocations)
 		}

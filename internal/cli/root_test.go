@@ -53,7 +53,7 @@ func TestAMistypedCommandLineFails(t *testing.T) {
 func TestAFlagBeforeACommandsLastWordIsRefused(t *testing.T) {
 	serveKeys(t, 0)
 	for _, line := range []string{"--json status --check", "ledger --json transfer --id pay --leg east/1=-5 --leg east/2=5", "upgrade --finalize", "node --confirm 3"} {
-		runSteps(t, step{args: line, code: exitUsage, err: "flags go after the last word"})
+		runSteps(t, step{args: line, code: exitUsage, err: "put flags after its last word"})
 	}
 }
 

@@ -7,7 +7,7 @@
 **Cause.** A part with no record counts as a vote of no. That is true of a range that was copied, and unknown of one that was not. A transaction commits once all its parts have voted yes, so this one may have been acknowledged.
 
 **Fix.** No rule can find the outcome, since a yes and a no in the missing range give the very same backup. So the backup does not know such a group's values, and the group is now lost like any other keys that it does not know.
-Both commands name the transactions. Another backup can fill the group, and `--mixed-moments` takes it from this one without them. A shard reads those of the other shards' pieces that could decide one of its transactions, so all shards agree.
+Both commands name the transactions. Another backup can fill the group, and `lost restore --mixed-moments` takes it from this one without them. A shard reads those of the other shards' pieces that could decide one of its transactions, so all shards agree.
 
 | Other way | Why not |
 |---|---|

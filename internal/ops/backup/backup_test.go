@@ -77,8 +77,7 @@ func (c cluster) expectOldCommandsRefused(t *testing.T) {
 	_, export := must(node.Export(ctx, &api.ExportRequest{}))(t).Recv()
 	_, note := node.NoteBackup(ctx, &api.NoteBackupRequest{})
 	_, refill := node.ChangeLoss(ctx, &api.Import{Loss: &api.LossChange{}})
-	_, load := node.Load(ctx, &api.Import{})
-	for i, err := range []error{export, note, refill, load} {
+	for i, err := range []error{export, note, refill} {
 		if !strings.Contains(fmt.Sprint(err), "older than the cluster") {
 			t.Errorf("call %d of an earlier release got %v", i, err)
 		}
@@ -117,6 +116,9 @@ func TestARestoreThatIsInterruptedAndRepeated(t *testing.T) {
 		t.Fatal("an interrupted restore succeeded")
 	}
 
+	if _, err := api.NewBackupClient(conn).Load(ctx, &api.Import{}); !strings.Contains(fmt.Sprint(err), "older than the cluster") {
+		t.Errorf("an earlier release's load got %v", err)
+	}
 	// This is how 0.2's command would open the cluster, with any gaps reading as absent.
 	if _, err := api.NewBackupClient(conn).FinishRestore(ctx, &api.FinishRestoreRequest{}); !strings.Contains(fmt.Sprint(err), "older than the nodes") {
 		t.Errorf("a caller that marks no gaps got %v", err)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/version"
 )
@@ -16,7 +18,7 @@ func TestABackupNeverReachesIntoTheFuture(t *testing.T) {
 		stored = req.Batch.ThenOps[0].GetPut().GetValue()
 		return &api.Response{Result: &api.BatchResult{Succeeded: true, Results: []*api.OpResult{{}}}}, nil
 	}})
-	_, err := s.NoteBackup(t.Context(), &api.NoteBackupRequest{UnixMilli: time.Now().Add(time.Hour).UnixMilli()})
+	_, err := s.NoteBackup(metadata.NewIncomingContext(t.Context(), metadata.Pairs(releaseKey, version.Release)), &api.NoteBackupRequest{UnixMilli: time.Now().Add(time.Hour).UnixMilli()})
 	if reach, _ := strconv.ParseInt(string(stored), 10, 64); err != nil || reach == 0 || reach > time.Now().UnixMilli() {
 		t.Errorf("it reaches %v: %v", time.UnixMilli(reach), err)
 	}

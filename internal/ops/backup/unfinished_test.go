@@ -121,7 +121,8 @@ func TestBothKindsOfRestoreFinishTheSameTransactions(t *testing.T) {
 		c := startNodes(t, "east", "")
 		var said string
 		for shard := range 8 {
-			code, out := command(ctx, "", c.flags("restore", "--partial", partial, fmt.Sprintf("--shard=%d/8", shard))...)
+			// No flag may change which keys are loaded, since a repeat goes on from the last of them.
+			code, out := command(ctx, "", c.flags("restore", "--partial", "--mixed-moments", partial, fmt.Sprintf("--shard=%d/8", shard))...)
 			if said += out; code != 0 {
 				t.Fatal(said)
 			}
