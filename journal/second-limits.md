@@ -21,3 +21,9 @@ An audit by a model found marks that excused any failure of their test, and test
 The backlog's first limit, twice the time with wide windows, cannot return. Goroutines interleave differently even on a simulated clock, and one run in 200 took 16 ms against 6.
 
 The snapshots' first limit of 100 ms cannot return for the slowest disk while 2 MB may queue, since that alone takes it 100 ms. [A lower tolerance](rebuild-rate.md) slowed rebuilds.
+
+## Unfinished
+
+- [One patch](attempts/twins-for-default-settings.patch) runs four fault tests of trusted disks with the default settings too, starts an old machine while its node is dead, and checks `recover`'s exit code.
+  It has had seven runs of the twenty that we require. The twin for a blank pulse failed all seven, probably because it expects a log line that the default does not give. The others passed.
+- [Another](attempts/few-new-ids-in-the-simulation.patch) lets the simulated client replace a refused ID only three times, as a router does. With it, `ledger_driver_clock_behind` did not end. We have not found why.

@@ -30,3 +30,6 @@ What is left is open as `read-after-many-expiries`. `TestAReadWaitsForNoMoreWrit
 - **A transfer with ten payers whose holds had expired failed as overloaded.** The fix above caused that: each attempt freed only the leg that the store had named. Once any leg is short, every leg with a floor now ends its expired holds. `TestATransferFreesTheExpiredHoldsOfAllItsPayers` failed before this.
 - **A hundred callers each ended the same 20,000 holds**, which took 35 s and delayed the range's other accounts. Within a `Ledger`, one call now ends a large page while the others wait and then read again. `TestCallsThatMeetTheSameExpiredHoldsEndThemOnce` failed before this.
 - **A read that cannot write still waits for every open transfer**, if the account has an expired hold. That is open, with `read-waits-for-a-late-capture`. Both need the store to say whether a hold has an open capture without waiting for it. Giving up after a time was rejected, since a slow cluster would then show an expired hold as open.
+
+**An unfinished fix for the late capture** is [a patch](../attempts/pending-puts.patch). A scan reports the keys that an open transaction will put, so such a hold counts as open and only a call
+that needs its money waits. It also covers full disks and `PostAll`. The marked test passed with it once. One of its own tests fails, probably for its mock, and it has not run on real processes.

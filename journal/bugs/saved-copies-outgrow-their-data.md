@@ -19,3 +19,6 @@ A copy still needs room, and starts only if there is enough for it uncompressed.
 ## Tests
 
 `TestASavedCopyIsCompressed` in `internal/store`, and `TestACopyThatAnEarlierReleaseSavedUncompressedIsRead` in `internal/storage/state`.
+
+**Left.** An independent test, by a model, found that a node does not try to save a copy unless there is room for that one range uncompressed. A copy of 366 KB therefore waited with 30 MB to spare.
+The check stays, since without it a node would fill that room again and again with a copy that does not fit.
