@@ -10,6 +10,6 @@
 
 **Cost.** A system call four times a second for each transfer that is awaited. A stalled caller goes 3 s after the first refusal, and not before it.
 
-**What remains.** Slow feeds keep their caller's share. Beside those 40, two prompt feeds of the same caller had 230 of their 296 changes 20 s after the last write.
+**What remains** is `slow-reader-looks-stalled`. In one of two later runs, 13 of 60 feeds that read at 100 KB/s were still cut off. The cause of that run's shortage [is gone](slow-feeds-ended-prompt-ones.md), but another shortage can do the same, because a receiver reopens a full window in steps that grow with its buffer. On plain loopback sockets read at 100 KB/s, the acknowledged bytes rose every 1 s with a buffer of 128 KiB, every 2 to 3.5 s with 1.9 MB, and every 5.7 to 6.5 s with 9.3 MB. Between steps, that count cannot tell a slow reader from a stopped one. A longer limit was not tried: stopped readers would then keep their memory for most of the 10 s that others wait.
 
 **Test.** `TestALinkMovesAsItsPeerReadsThoughNoWriteHasReturned` in `internal/gateway/quota`.

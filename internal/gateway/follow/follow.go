@@ -40,7 +40,7 @@ type Cluster struct {
 	// BufferBytes is about how much may be on its way from all the nodes together.
 	BufferBytes int
 	// Reserve, if set, waits for room for an announced response. Its error ends the feed.
-	Reserve func(ctx context.Context, bytes int) (release func(), _ error)
+	Reserve ReserveFunc
 }
 
 // follower is one feed. Its calls have goroutines of their own, and the rest belongs to Run's.
@@ -75,6 +75,9 @@ func Run(ctx context.Context, cluster Cluster, req *api.FeedRequest, deliver fun
 	tracker, err := feed.NewTracker(cluster.ID, req)
 	if err != nil {
 		return Status(err)
+	}
+	if cluster.Reserve != nil {
+		cluster.Reserve = cluster.Reserve.oneAtATime()
 	}
 	f := &follower{
 		Cluster: cluster, request: req, tracker: tracker, deliver: deliver,

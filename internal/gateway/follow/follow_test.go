@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -130,6 +131,21 @@ func (p *largePull) Recv() (*api.PullResponse, error) {
 	return &api.PullResponse{Changes: []*api.PulledChange{{Change: &api.Change{Puts: []*api.KeyValue{{Value: p.value}}}}}}, nil
 }
 
+// largeChanges is a cluster of largePulls, whose feeds all have the same caller.
+func largeChanges(size int, memory *quota.Quota, given *atomic.Int64) Cluster {
+	value := make([]byte, size)
+	return Cluster{
+		Locate: twoNodes,
+		Pull: func(ctx context.Context, _ ranges.NodeID, _ string) (api.Feed_PullClient, error) {
+			return &largePull{done: ctx.Done(), value: value, given: given}, nil
+		},
+		Reserve: func(ctx context.Context, bytes int) (func(), error) {
+			claim, err := memory.Await(ctx, 1, bytes)
+			return claim.Release, err
+		},
+	}
+}
+
 func TestPausedFeedsShareABudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const feeds, budget = 120, 256 << 20
@@ -137,17 +153,8 @@ func TestPausedFeedsShareABudget(t *testing.T) {
 		var given, refused atomic.Int64
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		value, memory := make([]byte, 7<<20), quota.New(budget, "memory")
-		cluster := Cluster{
-			Locate: twoNodes,
-			Pull: func(ctx context.Context, _ ranges.NodeID, _ string) (api.Feed_PullClient, error) {
-				return &largePull{done: ctx.Done(), value: value, given: &given}, nil
-			},
-			Reserve: func(ctx context.Context, bytes int) (func(), error) {
-				claim, err := memory.Await(ctx, 1, bytes)
-				return claim.Release, err
-			},
-		}
+		memory := quota.New(budget, "memory")
+		cluster := largeChanges(7<<20, memory, &given)
 		for range feeds {
 			running.Go(func() {
 				err := Run(ctx, cluster, new(api.FeedRequest), func(*api.FeedResponse) error {
@@ -164,6 +171,41 @@ func TestPausedFeedsShareABudget(t *testing.T) {
 		}
 		if _, err := memory.Try(1, budget*3/4); err != nil {
 			t.Errorf("feeds that have ended still hold memory: %v", err)
+		}
+	})
+}
+
+// besideSlowFeeds runs a prompt feed after the slow ones, and returns an error unless it keeps up.
+// Their caller's share has room for six responses, and each feed has two calls.
+func besideSlowFeeds(t *testing.T, slowFeeds int) error {
+	const size, prompt, lasts = 1 << 20, 100 * time.Millisecond, time.Minute
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithTimeout(t.Context(), lasts)
+	defer cancel()
+	cluster := largeChanges(size, quota.New(6*size*4/3, "memory"), new(atomic.Int64))
+	consume := func(each time.Duration) (got int, err error) {
+		err = Run(ctx, cluster, new(api.FeedRequest), func(resp *api.FeedResponse) error {
+			got += len(resp.Changes)
+			time.Sleep(each * time.Duration(len(resp.Changes)))
+			return nil
+		})
+		return got, err
+	}
+	for range slowFeeds {
+		running.Go(func() { _, _ = consume(2 * quota.Patience) })
+	}
+	synctest.Wait()
+	if got, err := consume(prompt); got < int(lasts/prompt) {
+		return fmt.Errorf("the prompt feed got %d of %d changes, and then: %w", got, lasts/prompt, err)
+	}
+	return nil
+}
+
+func TestSlowFeedsLeaveRoomForAPromptOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		if err := besideSlowFeeds(t, 5); err != nil {
+			t.Error(err)
 		}
 	})
 }
