@@ -20,6 +20,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/gateway/quota"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 const holder = 1
@@ -207,5 +208,11 @@ func TestSlowFeedsLeaveRoomForAPromptOne(t *testing.T) {
 		if err := besideSlowFeeds(t, 5); err != nil {
 			t.Error(err)
 		}
+	})
+}
+
+func TestAPromptFeedOutlastsMoreSlowOnesThanThereIsRoomFor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		known.Failure(t, "slow-feeds-fill-a-share", besideSlowFeeds(t, 6))
 	})
 }
