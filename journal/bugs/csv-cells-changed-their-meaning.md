@@ -14,3 +14,14 @@ They were found by reading, before 0.3 was released.
 
 Data that looked like a statement's escape was unescaped in any file, so `"C:\reports\april"` was stored with a carriage return. Only a statement's data is unescaped now. One that has lost the columns by which it is known keeps its escapes.
 The columns `Currency (ISO)` and `Transaction Type` were ignored, and are now checked. `TestOnlyAStatementsDataHasEscapes` and `TestLongerNamesOfTheCurrencyAndTheTypeCount` failed before this.
+
+## Found by an independent test of that change, by a model
+
+| How it showed | Cause | Fix | Test, which failed before |
+|---|---|---|---|
+| A statement from 0.3 without `seq`, as the refusal advises, was posted with escapes in its data | The change above took it for a foreign file | A file with `date`, `time`, `balance`, `currency` and `data` has the escapes of 0.3 | `TestAnOldStatementWithoutSeqLosesItsEscapes` |
+| A row in USD was posted to an account in EUR | Only the first of two currency columns was read | All are read, and those that are filled in must agree | `TestEveryCurrencyColumnCounts` |
+| The ID `'007` in a foreign file was posted again as `007` | The escapes of 0.3 were undone in any file's IDs | It is refused. Posting it as written would double the rows that 0.3 imported | `TestOnlyAStatementsIDLosesAnApostrophe` |
+
+Advising a new column `kind` would not do: the wider escapes of today's statements would then take the apostrophe from an ID `'2027-001` that 0.3 wrote as it was.
+The cost is that a foreign file with those five columns has its data unescaped, as in 0.3.

@@ -47,18 +47,18 @@ func (h header) parseID(cell string) (string, error) {
 }
 
 func (h header) parseData(cell string) string {
-	if !h.statement {
+	if !h.escaped || h.mayKeepApostrophe(cell) {
 		return cell
 	}
 	return fromTextCell(cell)
 }
 
-// alwaysEscaped matches the text before which an apostrophe is an escape in any file.
+// alwaysEscaped matches the text before which an apostrophe is an escape in the statements of every release.
 var alwaysEscaped = regexp.MustCompile(`^'+(?:` + formula + `|(?:0\d+|\d{12,}|[\d.,]+[eE][+-]?\d+)$)`)
 
-// mayKeepApostrophe reports whether a cell looks like an escape that only statements have, in a file that is not one.
+// mayKeepApostrophe reports whether a cell looks like an escape, in a file that is not known to have such escapes.
 func (h header) mayKeepApostrophe(cell string) bool {
-	return !h.statement && strings.HasPrefix(cell, "'") && needsQuote(cell) && !alwaysEscaped.MatchString(cell)
+	return !h.statement && strings.HasPrefix(cell, "'") && needsQuote(cell) && (!h.escaped || !alwaysEscaped.MatchString(cell))
 }
 
 // timeLayouts all start with the year, since 01/02/2027 has two meanings. Those with seconds also take a fraction.

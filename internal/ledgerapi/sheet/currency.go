@@ -1,6 +1,23 @@
 package sheet
 
-import "strconv"
+import (
+	"fmt"
+	"strconv"
+	"strings"
+)
+
+// currencyOf returns the currency that a row names in any of its columns, which must agree.
+func (h header) currencyOf(cells []string) (currency string, _ error) {
+	for _, i := range h.currencies {
+		switch named := parseCurrency(fromTextCell(strings.TrimSpace(cells[i]))); {
+		case currency == "":
+			currency = named
+		case named != "" && !strings.EqualFold(named, currency):
+			return "", fmt.Errorf("it names the currencies %.40q and %.40q: correct one, or remove its column", currency, named)
+		}
+	}
+	return currency, nil
+}
 
 // parseCurrency returns the letters of a currency that is given by its number, whose leading zeros a
 // spreadsheet may have dropped. Any other cell is left to be compared with the account's currency.

@@ -9,3 +9,17 @@ func TestACurrencyMayBeGivenByItsNumber(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryCurrencyColumnCounts(t *testing.T) {
+	for _, names := range []string{"Currency (ISO),Currency Code", "currency,ccy"} {
+		start := "account,id,amount," + names + "\neast/1,a,5,"
+		for _, cells := range []string{",USD", "USD,", "USD,usd", "USD,840"} {
+			if got, err := readRows([]byte(start + cells)); err != nil || got.Rows[0].Currency != "USD" {
+				t.Errorf("%s under %s gave %+v, %v", cells, names, got, err)
+			}
+		}
+		if _, err := readRows([]byte(start + "EUR,USD")); err == nil {
+			t.Errorf("two currencies passed under %s", names)
+		}
+	}
+}

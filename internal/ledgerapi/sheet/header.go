@@ -17,7 +17,7 @@ var (
 	optionalColumns = []string{"time", "data", "currency"}
 )
 
-var currencyColumn = regexp.MustCompile(`^(?:currency(?:\PL*(?:iso|code))+\PL*|iso\PL?currency(?:\PL?code)?|ccy)$`)
+var currencyColumn = regexp.MustCompile(`^(?:currency|currency(?:\PL*(?:iso|code))+\PL*|iso\PL?currency(?:\PL?code)?|ccy)$`)
 
 // typeColumn leaves out "card type", whose debit is a kind of card.
 var typeColumn = regexp.MustCompile(`^(?:(?:transaction|txn|entry)\PL?)?type$`)
@@ -33,6 +33,10 @@ type header struct {
 	padded bool
 	// statement means that every row must give its kind.
 	statement bool
+	// escaped means that it is a statement, or what errNoKinds advises making of one from release 0.3.
+	escaped bool
+	// currencies has the index of each column that gives the currency.
+	currencies []int
 	// width counts its cells, with any empty ones at the end.
 	width int
 	// names are in lower case, and the last is not empty.
@@ -71,9 +75,6 @@ func newHeader(above []string, line string, separator rune, names []string) (hea
 			}
 		}
 	}
-	if i := slices.IndexFunc(names, currencyColumn.MatchString); i >= 0 && !slices.Contains(names, "currency") {
-		names[i] = "currency"
-	}
 	width := len(names)
 	for names[len(names)-1] == "" {
 		names = names[:len(names)-1]
@@ -83,12 +84,15 @@ func newHeader(above []string, line string, separator rune, names []string) (hea
 	if h.statement = isStatement(names); h.statement && !slices.Contains(names, "kind") {
 		return header{}, fmt.Errorf("line %d: %w", h.line, errNoKinds)
 	}
+	h.escaped = h.statement || hasStatementDetails(names)
 	for i, name := range names {
 		switch known := slices.Contains(requiredColumns, name) || slices.Contains(optionalColumns, name) || h.statement && name == "kind"; {
 		case known && slices.Index(names, name) != i:
 			return header{}, fmt.Errorf("line %d: two columns are named %s", h.line, name)
 		case signColumn.MatchString(name):
 			return header{}, fmt.Errorf("line %d: the column %.40q would be ignored, so debits could be posted as credits: give each debit a negative amount, and remove the column", h.line, name)
+		case currencyColumn.MatchString(name):
+			h.currencies = append(h.currencies, i)
 		case !known && name != "":
 			h.ignored = append(h.ignored, name)
 		}

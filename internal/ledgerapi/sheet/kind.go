@@ -33,7 +33,13 @@ func KindOf(e *api.LedgerEntry) Kind {
 // isStatement reports whether columns are those of one of our statements. Every row must then give its kind.
 func isStatement(names []string) bool {
 	has := func(name string) bool { return slices.Contains(names, name) }
-	return has("kind") && has("transfer") || (has("seq") || has("kind") && has("time") && has("currency") && has("data")) && has("date") && has("balance")
+	return has("kind") && (has("transfer") || hasStatementDetails(names)) || has("seq") && has("date") && has("balance")
+}
+
+// hasStatementDetails reports whether a file has all the columns by which every release's statements describe an entry.
+func hasStatementDetails(names []string) bool {
+	lacks := func(name string) bool { return !slices.Contains(names, name) }
+	return !slices.ContainsFunc([]string{"date", "time", "balance", "currency", "data"}, lacks)
 }
 
 var errNoKinds = errors.New("this statement has no column kind, so it does not tell legs from posts: export it again with this release, or remove the column seq if every row is a plain post")

@@ -150,6 +150,9 @@ func (h header) parse(cells []string) (row Row, sign kindSign, err error) {
 	if sign, err = h.parseKind(cell("kind"), cell("transfer")); err != nil {
 		return row, sign, err
 	}
-	row.Data, row.Currency = []byte(h.parseData(written("data"))), parseCurrency(fromTextCell(cell("currency")))
+	if row.Currency, err = h.currencyOf(cells); err != nil {
+		return row, sign, err
+	}
+	row.Data = []byte(h.parseData(written("data")))
 	return row, sign, row.Check(row.Merchant)
 }

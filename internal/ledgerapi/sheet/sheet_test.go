@@ -213,3 +213,23 @@ func TestLongerNamesOfTheCurrencyAndTheTypeCount(t *testing.T) {
 		t.Error("a debit passed for a credit")
 	}
 }
+
+func TestAnOldStatementWithoutSeqLosesItsEscapes(t *testing.T) {
+	const start = "account,date,time,id,amount,balance,currency,data\neast/1,2027-01-09,,'007,5,5,EUR,"
+	for cell, data := range map[string]string{
+		"'+44 20": "+44 20", "'007": "007", `"""tea\x3b -10%"""`: "tea; -10%",
+		"'2027-001": "'2027-001", // Release 0.3 had no such escape.
+	} {
+		if got, err := readRows([]byte(start + cell)); err != nil || got.Rows[0].ID != "007" || string(got.Rows[0].Data) != data {
+			t.Errorf("%s gave %s, %v", cell, describe(got), err)
+		}
+	}
+}
+
+func TestOnlyAStatementsIDLosesAnApostrophe(t *testing.T) {
+	for _, id := range []string{"'007", "'=1", "''007", "'4111222233334444"} {
+		if got, err := readRows([]byte("account,id,amount\neast/1," + id + ",9")); err == nil || !strings.Contains(err.Error(), "apostrophe") {
+			t.Errorf("%s gave %s, %v", id, describe(got), err)
+		}
+	}
+}
