@@ -125,7 +125,7 @@ func (l *Ledger) Lookup(ctx context.Context, m Merchant, id string) (Entry, erro
 	in := l.history(m)
 	e, why, err := in.lookUp(ctx, id)
 	if cannotWrite(err) {
-		e, why, err = in.lookUpWithoutWriting(ctx, id)
+		e, why, err = in.lookUpWithoutWriting(ctx, id, err)
 	}
 	switch {
 	case err != nil:

@@ -69,11 +69,15 @@ func TestAnArchiveCanBeReadOnFullDisksAfterARestore(t *testing.T) {
 	if e, err := l.Lookup(ctx, shop, "new"); err != nil || e.Seq != listed[1].Seq {
 		t.Errorf("got %v, %v", e, err)
 	}
-	for _, id := range []string{"lost", "lost decline", "unknown", "declined"} {
+	// A repeat would put this decline back in force, so only a write can answer for it.
+	wantError(t, errorOf(l.Lookup(ctx, shop, "lost decline")), client.ErrDiskFull)
+	for _, id := range []string{"lost", "unknown", "declined"} {
 		if _, err := l.Lookup(ctx, shop, id); !errors.Is(err, ErrNotFound) || errors.Is(err, ErrDeclined) != (id == "declined") {
 			t.Errorf("%q got %v", id, err)
 		}
 	}
+	c.group.store.intercept.Store(nil)
+	wantError(t, errorOf(l.Lookup(ctx, shop, "lost decline")), ErrDeclined)
 }
 
 // An archiver's copies are lost, and its delete arrives in a moment when the disks have room.

@@ -50,7 +50,8 @@ func (in *history) vetEntries(ctx context.Context, visit func(Entry)) error {
 }
 
 // lookUpWithoutWriting is lookUp for an ID that was not in the group. It goes through all the entries.
-func (in *history) lookUpWithoutWriting(ctx context.Context, id string) (found Entry, _ refusal, _ error) {
+// It returns unwritten, the error that stopped lookUp, if only a write can settle the answer.
+func (in *history) lookUpWithoutWriting(ctx context.Context, id string, unwritten error) (found Entry, _ refusal, _ error) {
 	l, m := in.l, in.m
 	err := in.vetEntries(ctx, func(e Entry) {
 		if e.ID == id {
@@ -63,6 +64,12 @@ func (in *history) lookUpWithoutWriting(ctx context.Context, id string) (found E
 	listed, err := in.read(ctx, client.Get(m.keys().of(listedKey)))
 	if err == nil {
 		err = l.findListed(ctx, m, lastList(listed[0]), id)
+	}
+	if errors.Is(err, ErrNotFound) {
+		// The archive may have a decline that the group has lost. Whether that stands is decided by the write in confirmed.
+		if record, err := l.idRecord(ctx, m, id); err != nil || record.refusal != "" {
+			return Entry{}, "", cmp.Or(err, unwritten)
+		}
 	}
 	if err != nil {
 		return Entry{}, "", err

@@ -26,3 +26,9 @@ Nothing vouches for the records of IDs in that way. So a lookup looks among the 
 ## Test
 
 `TestAnArchiveCanBeReadOnFullDisksAfterARestore` in `ledger`, which failed before the fix.
+
+## A regression, found by an independent test of the ledger, by a model
+
+When a recovery took the group back but not its archive, a lookup that could not write missed a decline which a repeat then got. It believed only the group's lists.
+Answering "declined" could be wrong too, since a post on its way may reach the group first. So for such an ID the lookup fails with the write's error, as it did before the fix.
+The test above had expected the wrong answer. It now expects the error, and the decline once writes work, and it failed before this change.
