@@ -2,13 +2,17 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"io"
 	"net"
+	"strings"
 	"testing"
 
 	health "google.golang.org/grpc/health/grpc_health_v1"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // handedOn is an address that is in one cluster for each health check, and then stays in the last.
@@ -49,4 +53,18 @@ func TestACommandKeepsToOneCluster(t *testing.T) {
 		step{args: drain + ours + "," + theirs, code: exitFailed, err: "correct --addr"},
 		step{args: drain + serveIn(t, "a", "b"), code: exitFailed, err: "is now in cluster b"},
 	)
+}
+
+func TestACommandDoesNotActWhileAnAddressHasNamedNoCluster(t *testing.T) {
+	silent, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = silent.Close() })
+	args := []string{"node", "drain", "1", "--wait=false", "--addr", silent.Addr().String() + "," + serveIn(t, "b", "b")}
+	var bug error
+	if Run(t.Context(), args, strings.NewReader(""), io.Discard, io.Discard) == 0 {
+		bug = errors.New("a node of the second address's cluster was drained, though the first may be in another")
+	}
+	known.Failure(t, "command-reaches-another-cluster", bug)
 }

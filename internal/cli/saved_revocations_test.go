@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/ops/backup"
 	"tallybrook.example/leasekeeper/internal/rules/auth"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func TestARestoreMergesSavedRevocationsAndStopsAtAnyThatItCannotRead(t *testing.T) {
@@ -38,4 +40,20 @@ func TestARestoreMergesSavedRevocationsAndStopsAtAnyThatItCannotRead(t *testing.
 	if _, err := laterRevocations(cmd, certsDir, nil, nil); err == nil {
 		t.Error("a damaged file was passed over")
 	}
+}
+
+func TestARestoreDoesNotDropAnotherAdminsRevocations(t *testing.T) {
+	cmd, revoker, restorer, key := &cobra.Command{}, t.TempDir(), t.TempDir(), auth.KeyID{1}
+	cmd.SetErr(io.Discard)
+	if err := writeRevocation(filepath.Join(revoker, revokedDir), &api.RevokedKey{Key: key[:]}); err != nil {
+		t.Fatal(err)
+	}
+	if later, err := laterRevocations(cmd, revoker, nil, nil); err != nil || len(later) != 1 {
+		t.Fatalf("the admin who revoked the key got %v, %v", later, err)
+	}
+	var bug error
+	if later, err := laterRevocations(cmd, restorer, nil, nil); err == nil && len(later) == 0 {
+		bug = errors.New("another admin's restore goes ahead without the revocation")
+	}
+	known.Failure(t, "restore-readmits-keys", bug)
 }

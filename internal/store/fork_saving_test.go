@@ -1,6 +1,7 @@
 package store
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -337,4 +338,41 @@ func TestASavedCopyIsCompressed(t *testing.T) {
 	if c.must(err); info.Size() > size/2 {
 		t.Errorf("the copy takes %d bytes", info.Size())
 	}
+}
+
+func TestALastWriteIsSavedThoughAnEarlierTrustedStartWasDatedAhead(t *testing.T) {
+	lossAfter := func(earlier ranges.ProcessID) error {
+		c, first := newSiteIn(t, api.Space_SPACE_USER, version.V3, false)
+		second, restored := c.around(first)[0], c.around(first)[1]
+		// Both disks go back, since a peer that had seen later writes would refuse the other.
+		rolledBack, secondRolledBack := c.image(restored), c.image(second)
+		for _, n := range c.nodes {
+			n.Lifecycle.HearOfTrust(earlier)
+		}
+		c.advance(5 * time.Second)
+		c.halt(second)
+		unflushed := c.image(first)
+		c.advance(2 * time.Second)
+		c.result(first.write("z", "last"))
+		c.halt(first)
+		restored.loop.TrustDisk, second.loop.TrustDisk = true, true
+		c.boot(second, secondRolledBack)
+		c.boot(restored, rolledBack)
+		c.advance(5 * time.Second)
+		c.result(c.holderAmong(second, restored).write("a", "second"))
+		c.halt(restored, second)
+		c.boot(first, c.withLogOf(first, unflushed))
+		c.advance(time.Second)
+		first.Lifecycle.HearOfTrust(second.Lifecycle.LatestTrust())
+		first.Lifecycle.Forget(withoutNode(second, first))
+		c.advance(time.Second)
+		if kept := first.keptValues("z"); !slices.Contains(kept, "last") {
+			return fmt.Errorf("the kept values are %v", kept)
+		}
+		return first.lacksAlarm()
+	}
+	if err := lossAfter(1); err != nil {
+		t.Errorf("after a start with the right date: %v", err)
+	}
+	known.Failure(t, "trusted-start-dated-ahead", lossAfter(1<<40))
 }

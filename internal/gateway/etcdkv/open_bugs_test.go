@@ -64,3 +64,62 @@ func TestAWatchCanStartFromAListAcrossRanges(t *testing.T) {
 		known.Failure(t, "watch-from-a-wide-list", bug)
 	})
 }
+
+func TestAPutThatItsClientRepeatsAppliesOnce(t *testing.T) {
+	c, s := newFake(nil)
+	for range 2 {
+		if _, err := s.Put(t.Context(), &pb.PutRequest{Key: []byte("a"), Value: []byte("paid")}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	var bug error
+	if version := c.records["a"].Version; version != 1 {
+		bug = fmt.Errorf("the key has version %d", version)
+	}
+	known.Failure(t, "etcd-repeats-apply-twice", bug)
+}
+
+func TestARangeAcrossTwoBusyRangesIsAnswered(t *testing.T) {
+	c, s := newFake(nil, "a", "z")
+	c.edges, c.listed = []string{"m"}, []string{"m"}
+	c.before = func(int) api.Code {
+		c.rewrite("a")
+		c.rewrite("z")
+		return 0
+	}
+	_, err := s.Range(t.Context(), &pb.RangeRequest{Key: first, RangeEnd: noEnd})
+	if err != nil && status.Code(err) != codes.Aborted {
+		t.Fatal(err)
+	}
+	known.Failure(t, "list-across-busy-ranges", err)
+}
+
+func TestAResumedWatchOfARangeThatIsDownDelaysNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := quietRange{kept: time.Hour}
+		call := &watchCall{ctx: t.Context(), creates: []*pb.WatchCreateRequest{{Key: []byte("down"), StartRevision: 3}, {Key: []byte("a")}}}
+		timed := &timedCall{watchCall: call}
+		began := time.Now()
+		go func() { call.ended = watches{service: &service{backend: r}, follow: r.follow}.Watch(timed) }()
+		time.Sleep(3 * time.Second)
+		if synctest.Wait(); call.ended != nil || len(call.responses) != 2 {
+			t.Fatalf("the stream gave %v, and ended with %v", call.responses, call.ended)
+		}
+		var bug error
+		if wait := timed.sentAt.Sub(began); wait > time.Second {
+			bug = fmt.Errorf("the watch of a sound range waited %v", wait)
+		}
+		known.Failure(t, "resumed-watch-delays-the-next", bug)
+	})
+}
+
+// timedCall notes when its latest response was sent.
+type timedCall struct {
+	*watchCall
+	sentAt time.Time
+}
+
+func (c *timedCall) Send(resp *pb.WatchResponse) error {
+	c.sentAt = time.Now()
+	return c.watchCall.Send(resp)
+}

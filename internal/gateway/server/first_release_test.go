@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/gateway/server"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // unnamed is protobuf's codec under the plain content type, as a generated stub sends it.
@@ -61,4 +63,19 @@ func TestOnlyTheGoClientOfTheFirstReleaseIsRefused(t *testing.T) {
 			t.Errorf("%s: got %v", name, page)
 		}
 	}
+}
+
+func TestTheFirstReleaseCannotDialANodeWithNoRoutesByItsClustersID(t *testing.T) {
+	locate := func(_ context.Context, req *api.LocateRequest) (*api.LocateResponse, error) {
+		if req.Cached {
+			return new(api.LocateResponse), nil
+		}
+		return &api.LocateResponse{Ranges: []*api.LocatedRange{{}}}, nil
+	}
+	kv := serve(t, server.Config{Cluster: "ours", Store: &store{submit: succeed}, Locate: locate})
+	var bug error
+	if page, err := kv.Locate(rpc.ForCluster(t.Context(), "ours"), &api.LocateRequest{Limit: 512}); err == nil && len(page.Ranges) > 0 {
+		bug = errors.New("the lookup with which 0.1 dials was answered in full")
+	}
+	known.Failure(t, "first-ledger-gets-in", bug)
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/x509/pkix"
 	"encoding/asn1"
 	"encoding/pem"
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"tallybrook.example/leasekeeper/internal/rules/auth"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func FuzzRightsSurviveIssuingAndRenewing(f *testing.F) {
@@ -153,4 +155,16 @@ func TestAClientsCertificateThatIsMarkedAsAnAuthoritysCanBeRevoked(t *testing.T)
 	file := pem.EncodeToMemory(&pem.Block{Type: certBlock, Bytes: must(ca.sign(template, ca.cert.PublicKey, in(1)))})
 	_, err := ParseIdentity("client.crt", file)
 	expect(t, err, "")
+}
+
+func TestAClientRefusesANodesRevokedKey(t *testing.T) {
+	ca := newAuthority(t)
+	node, leaked, app := issue(t, ca, Node), issue(t, ca, Node), issue(t, ca, Client)
+	node.SetRevoked(map[auth.KeyID]bool{leaked.Key(): true})
+	expect(t, handshake(app.Dialing(), node.Serving(Client)), "")
+	var bug error
+	if handshake(app.Dialing(), leaked.Serving(Client)) == nil {
+		bug = errors.New("the client accepts a server whose key has been revoked")
+	}
+	known.Failure(t, "clients-know-no-revocations", bug)
 }

@@ -19,6 +19,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/disk"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 const smallFile = 64 << 10
@@ -301,4 +302,27 @@ func TestSummariesOfManyCallersAreBoundedAndCountEverything(t *testing.T) {
 	if len(got) != maxSummaries || total != 2*maxSummaries {
 		t.Errorf("%d summaries count %d records", len(got), total)
 	}
+}
+
+func TestACallerCannotBuryItsOwnDelete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := start(t, vfs.NewMem())
+		const burst = 1000
+		for i := range burst {
+			r := deletion("flooder", i)
+			if i != burst/2 {
+				r.Detail += strings.Repeat(`"`, 380)
+			}
+			must(0, l.Commit(t.Context(), r))
+		}
+		got, total := read(l, SpanDelete)
+		if total != burst {
+			t.Errorf("the log counts %d deletes", total)
+		}
+		var bug error
+		if !slices.ContainsFunc(got, func(r *api.AuditRecord) bool { return r.Detail == deletion("flooder", burst/2).Detail }) {
+			bug = errors.New("the delete in the middle of the burst is only counted")
+		}
+		known.Failure(t, "caller-buries-its-delete", bug)
+	})
 }

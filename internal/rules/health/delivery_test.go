@@ -1,8 +1,11 @@
 package health
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func TestOnlyALastingWaitAtALiveIdlePeerClogsIt(t *testing.T) {
@@ -63,4 +66,16 @@ func TestWhoIsBlamedForACloggedLink(t *testing.T) {
 	if !MayBlame(2, 4) || MayBlame(3, 5) {
 		t.Error("a node may blame half of its peers, and no more")
 	}
+}
+
+func TestANodeThatIsAlwaysBusyCanBeFoundClogged(t *testing.T) {
+	var d Delivery
+	for wait := time.Duration(0); wait < 10*time.Minute; wait += Tick {
+		d.Sample(Transit{Wait: wait, Alive: true, Busy: true})
+	}
+	var bug error
+	if !d.Clogged() {
+		bug = errors.New("no work has got through for ten minutes, and the peer is not clogged")
+	}
+	known.Failure(t, "busy-node-is-never-clogged", bug)
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -20,6 +21,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 const dir = "history"
@@ -260,4 +262,18 @@ func TestAReaderThatShedsALargeBufferGoesOnWhereItWas(t *testing.T) {
 			t.Fatalf("after record %d, the reader keeps %d bytes", want, cap(r.buffer.data))
 		}
 	}
+}
+
+func TestHistoryOutlastsAMomentWithNoRoom(t *testing.T) {
+	l := open(vfs.NewMem())
+	fill(l, 1, 20, 1<<20)
+	l.Sync()
+	wantRuns(t, l, 0, 1, 20)
+	l.Trim(2, time.Hour, 0)
+	l.Trim(3, time.Hour, math.MaxInt64)
+	var bug error
+	if got := runs(t, l, 0); !slices.Equal(got, []clock.Timestamp{1, 20}) {
+		bug = fmt.Errorf("of records 1 to 20, the runs that are left have the bounds %v", got)
+	}
+	known.Failure(t, "full-disks-erase-history", bug)
 }
