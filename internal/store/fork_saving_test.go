@@ -26,13 +26,15 @@ type crampedFS struct {
 	vfs.FS
 	// honest means that it shows that beforehand, and would let a copy take its reserve.
 	honest bool
+	// room is what an honest one has above its reserve.
+	room uint64
 }
 
 func (fs crampedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	if !fs.honest {
 		return fs.FS.GetDiskUsage(path)
 	}
-	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: disk.MaxReserve}, nil
+	return vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: disk.MaxReserve + fs.room}, nil
 }
 
 func (fs crampedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -52,7 +54,7 @@ func TestACopyThatCannotBeSavedWaitsForRoomAndRaisesAnAlarm(t *testing.T) {
 				eachTrustingSite(t, api.Space_SPACE_USER, func(t *testing.T, c *site, first *node) {
 					second := c.forkUnnoticed(first)
 					roomy := second.loop.FS
-					second.loop.FS = crampedFS{roomy, honest}
+					second.loop.FS = crampedFS{FS: roomy, honest: honest}
 					meet(c, first, second)
 					if c.advance(3 * time.Second); second.Monitor.Status().Unsaved != 1 {
 						t.Errorf("the node reports %d unsaved copies", second.Monitor.Status().Unsaved)
@@ -67,6 +69,20 @@ func TestACopyThatCannotBeSavedWaitsForRoomAndRaisesAnAlarm(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestACopyIsSavedIfItFitsOnceItIsCompressed(t *testing.T) {
+	eachTrustingSite(t, api.Space_SPACE_USER, func(t *testing.T, c *site, first *node) {
+		const size = 64 << 10
+		c.result(first.write("large", strings.Repeat("x", size)))
+		second := c.forkUnnoticed(first)
+		second.loop.FS = crampedFS{FS: second.loop.FS, honest: true, room: size / 4}
+		_ = c.offerRange(theRange, first, second)
+		c.advance(3 * time.Second)
+		if kept, unsaved := second.keptValues("large"), second.Monitor.Status().Unsaved; len(kept) == 0 || unsaved > 0 {
+			t.Errorf("%d copies have the large value, and %d are unsaved", len(kept), unsaved)
+		}
+	})
 }
 
 // stopTrusting restarts the nodes without the flag.

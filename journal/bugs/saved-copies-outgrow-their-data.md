@@ -14,11 +14,14 @@ Tables are compressed, and saved copies were not.
 
 Copies are written with gzip at its fastest level. `recover show` tells them from earlier releases' files by their first two bytes. Earlier programs cannot show the new files.
 
-A copy still needs room, and starts only if there is enough for it uncompressed. The test with 79 MB was not repeated.
+The test with 79 MB was not repeated.
 
 ## Tests
 
 `TestASavedCopyIsCompressed` in `internal/store`, and `TestACopyThatAnEarlierReleaseSavedUncompressedIsRead` in `internal/storage/state`.
 
-**Left.** An independent test, by a model, found that a node does not try to save a copy unless there is room for that one range uncompressed. A copy of 366 KB therefore waited with 30 MB to spare.
-The check stays, since without it a node would fill that room again and again with a copy that does not fit.
+## A copy that would fit was refused
+
+An independent test, by a model, found that a node did not try to save a copy unless there was room for it uncompressed. A copy of 366 KB therefore waited with 30 MB to spare.
+Without any check, a node would fill that room each second with a copy that does not fit. So a copy that may not fit is first compressed into nothing, and stops at the limit. That costs CPU for as long as it waits.
+The finder's script now saves the copy. `TestACopyIsSavedIfItFitsOnceItIsCompressed` fails without the fix.

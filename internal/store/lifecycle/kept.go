@@ -110,12 +110,14 @@ func (s *Service) KeepHistory(engine *state.Engine, k Keep) (File, error) {
 	var damaged []keys.Span
 	stem := fmt.Sprintf("range-%d-term-%d-entry-%d", st.Desc.ID, st.Applied.Term, st.Applied.Index)
 	path, err := s.writeFile(k.Shelf, stem, historySuffix, func(file io.Writer) (err error) {
-		// Size spares most vain attempts, but may be too low.
-		room := &boundedWriter{file, s.roomForCopies(engine)}
-		if st.Size > room.left {
-			return errNoRoom
+		// A vain attempt would take the disk down to its reserve each time. Size is from before
+		// compression, so a dry run decides. It may also be too low.
+		if room := s.roomForCopies(engine); st.Size > room {
+			if _, err := writeKeys(engine, k.Remnant, &boundedWriter{io.Discard, room}); err != nil {
+				return err
+			}
 		}
-		damaged, err = writeKeys(engine, k.Remnant, io.MultiWriter(hash, room))
+		damaged, err = writeKeys(engine, k.Remnant, io.MultiWriter(hash, &boundedWriter{file, s.roomForCopies(engine)}))
 		return err
 	})
 	if err != nil {
