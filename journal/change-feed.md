@@ -95,4 +95,4 @@ It can therefore skip an entry's number as it starts. Delivering the other legs 
 **History does not move with replicas.** After five nodes were replaced by five others within 25 s and stopped, a cursor from just before got the error for one that is too old.
 Copying history would multiply the size of a busy range's move, and waiting would make every decommissioning take an hour. The command says so, and does neither.
 
-Four seconds of a full disk on every node deletes all history, since payments come first. That is logged.
+Four seconds of a full disk on every node deleted all history, since payments came first. [That has changed](bugs/full-disks-erase-history.md).

@@ -42,8 +42,8 @@ func (m *member) pull(ctx context.Context, node ranges.NodeID, _ string) (api.Fe
 	return api.NewFeedClient(conn).Pull(ctx)
 }
 
-// trimHistory keeps the history within its bounds. It leaves twice the disk's reserve free, so
-// history is never why a node refuses writes.
+// trimHistory keeps the history within its bounds. What --history-size allows beyond the
+// default leaves twice the disk's reserve free.
 func (m *member) trimHistory(ctx context.Context) {
 	system.Repeat(ctx, m.log, "trimming the history of changes", tendEvery, func(context.Context) error {
 		usage, err := m.cfg.FS.GetDiskUsage(m.cfg.Dir)

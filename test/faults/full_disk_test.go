@@ -68,8 +68,7 @@ func TestFullDisksKeepRunningAndDeletesFreeSpace(t *testing.T) {
 			d.fillTo(t, reserve*9/10)
 		}
 	}
-	// A node first deletes the feed's history. If it is still full, it gives up the log that it
-	// can spare. Either may be enough, so the space that each frees is taken too.
+	// A full node gives up the log that it can spare. That may be enough, so the space that it frees is taken too.
 	fill()
 	c.hold(t, 5*time.Second)
 	fill()

@@ -2,7 +2,6 @@ package history
 
 import (
 	"bytes"
-	"fmt"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -21,7 +20,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/wire"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 const dir = "history"
@@ -148,20 +146,26 @@ func TestTrimmingKeepsToTheSizeAndTheAgeWhateverReadersDo(t *testing.T) {
 	}
 }
 
+// openFailing returns a log whose writes fail while the flag is set.
+func openFailing() (*Log, *atomic.Bool) {
+	failing := new(atomic.Bool)
+	return open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if failing.Load() && op.Kind == errorfs.OpFileWriteAt {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))), failing
+}
+
 func TestAFullOrFailingDiskLeavesTheTailAndLaterAGap(t *testing.T) {
-	for _, name := range []string{"full", "failing"} {
-		var failing atomic.Bool
-		l := open(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if failing.Load() && op.Kind == errorfs.OpFileWriteAt {
-				return syscall.ENOSPC
-			}
-			return nil
-		})))
+	const last = maxMemory>>20 + 10
+	for name, firstKept := range map[string]clock.Timestamp{"full": last + 1, "failing": last + 2 - maxPostponed>>20} {
+		l, failing := openFailing()
 		if failing.Store(name == "failing"); name == "full" {
 			l.Trim(2, time.Hour, -1)
 		}
 		live := l.NewReader()
-		for at := clock.Timestamp(1); at <= 10; at++ {
+		for at := clock.Timestamp(1); at <= last; at++ {
 			if fill(l, at, at, 1<<20); live.Next().Time != at {
 				t.Fatalf("on a %s disk, a reader that keeps up has missed record %d", name, at)
 			}
@@ -169,8 +173,28 @@ func TestAFullOrFailingDiskLeavesTheTailAndLaterAGap(t *testing.T) {
 		l.Sync()
 		failing.Store(false)
 		l.Trim(3, time.Hour, math.MaxInt64)
-		fill(l, 11, 20, 1<<20)
-		wantRuns(t, l, 0, 11, 20)
+		fill(l, last+1, last+10, 1<<20)
+		wantRuns(t, l, 0, firstKept, last+10)
+	}
+}
+
+func TestHistoryOutlastsAMomentWithNoRoom(t *testing.T) {
+	l, failing := openFailing()
+	fill(l, 1, 3, 1<<20)
+	failing.Store(true)
+	fill(l, 4, 12, 1<<20)
+	l.Trim(2, time.Hour, math.MaxInt64)
+	if l.Backlog() {
+		t.Error("the disk would be tried again without a pause")
+	}
+	failing.Store(false)
+	l.Trim(3, time.Hour, math.MaxInt64)
+	l.Sync()
+	wantRuns(t, l, 0, 1, 12)
+	restarted := open(l.fs)
+	wantRuns(t, restarted, 0, 1, 12)
+	if !slices.EqualFunc(l.segments, restarted.segments, func(a, b segment) bool { return a.first == b.first && a.size == b.size }) {
+		t.Errorf("the log lists %v, and the disk has %v", l.segments, restarted.segments)
 	}
 }
 
@@ -262,18 +286,4 @@ func TestAReaderThatShedsALargeBufferGoesOnWhereItWas(t *testing.T) {
 			t.Fatalf("after record %d, the reader keeps %d bytes", want, cap(r.buffer.data))
 		}
 	}
-}
-
-func TestHistoryOutlastsAMomentWithNoRoom(t *testing.T) {
-	l := open(vfs.NewMem())
-	fill(l, 1, 20, 1<<20)
-	l.Sync()
-	wantRuns(t, l, 0, 1, 20)
-	l.Trim(2, time.Hour, 0)
-	l.Trim(3, time.Hour, math.MaxInt64)
-	var bug error
-	if got := runs(t, l, 0); !slices.Equal(got, []clock.Timestamp{1, 20}) {
-		bug = fmt.Errorf("of records 1 to 20, the runs that are left have the bounds %v", got)
-	}
-	known.Failure(t, "full-disks-erase-history", bug)
 }

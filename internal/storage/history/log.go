@@ -28,6 +28,9 @@ const (
 	tailBytes = 4 << 20
 	// maxMemory bounds the blocks that wait for a slow disk. Further records are dropped.
 	maxMemory = 64 << 20
+	// maxPostponed bounds the blocks that wait for a disk which has refused them. Beyond it the oldest are
+	// dropped, so that a feed which keeps up still gets every record.
+	maxPostponed = maxMemory / 2
 	// maxSpareBlocks covers what a busy node appends between two writes.
 	maxSpareBlocks = 8
 )
@@ -46,6 +49,8 @@ type Log struct {
 	spare  [][]byte
 	// filling means that the last block takes more records.
 	filling bool
+	// postponed means that the disk has refused the first unwritten block, which waits for the next Trim or Sync.
+	postponed bool
 	// next is the number of the next block, and unwritten that of the first which the writer has not finished with.
 	next, unwritten uint64
 	// latest is the highest timestamp of any record so far.

@@ -42,7 +42,7 @@ type writer struct {
 func (l *Log) Backlog() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return len(l.full()) > 0
+	return len(l.full()) > 0 && (!l.postponed || l.memory > maxPostponed)
 }
 
 // full returns the blocks that take no more records, and have yet to be written.
@@ -92,6 +92,10 @@ func (l *Log) writeFull() {
 	for _, b := range blocks {
 		saved := !l.writer.noRoom && !l.writer.closed && !l.noteFailure(l.writeBlock(b))
 		l.mu.Lock()
+		if l.postponed = !saved && l.writer.failing && l.memory <= maxPostponed; l.postponed {
+			l.mu.Unlock()
+			return
+		}
 		if !saved {
 			l.dropped += uint64(len(b.data))
 		}
@@ -143,7 +147,8 @@ func (l *Log) startSegment(first *block) error {
 	w.file, w.size, w.writtenBack, w.synced = file, 0, 0, 0
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.segments = append(l.segments, s)
+	// A block that is tried again starts the same file afresh.
+	l.segments = append(slices.DeleteFunc(l.segments, func(old segment) bool { return old.first == s.first }), s)
 	return nil
 }
 
@@ -180,7 +185,7 @@ func (l *Log) noteFailure(err error) bool {
 		return false
 	}
 	if !l.writer.failing {
-		l.logger.Warn("cannot save the history of changes, so a feed that is behind must find them on another node", "error", err)
+		l.logger.Warn("cannot save the history of changes: if that lasts, a feed that is behind must find them on another node", "error", err)
 	}
 	l.writer.failing = true
 	l.closeFile()
@@ -188,8 +193,8 @@ func (l *Log) noteFailure(err error) bool {
 }
 
 // Trim deletes the segments that are older than maxAge, and then the oldest until at most
-// maxBytes are left. While maxBytes is not above zero, only the tail in memory is kept. It
-// waits on the disk, and should be called about once a second.
+// maxBytes are left. While maxBytes is not above zero, only the tail in memory is kept. It also tries
+// again to write what the disk has refused. It waits on the disk, and should be called about once a second.
 //
 // Ages are by the monotonic clock, so a wrong wall clock deletes nothing. A restart starts them again.
 func (l *Log) Trim(now clock.Mono, maxAge time.Duration, maxBytes int64) {
@@ -197,6 +202,9 @@ func (l *Log) Trim(now clock.Mono, maxAge time.Duration, maxBytes int64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.now, w.noRoom = now, maxBytes <= 0
+	if w.failing {
+		l.writeFull()
+	}
 	size, _ := l.Usage()
 	if w.startedAt == 0 && (w.file != nil || l.hasUnwritten()) {
 		w.startedAt = now

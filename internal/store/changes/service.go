@@ -87,17 +87,27 @@ type Retention struct {
 	Bytes int64
 }
 
+// maxBytes lets history of the given size give way to a lack of room only as far as its usual share of the disk.
+// That much counts as data, since nothing could bring back the changes that a continuous backup has yet to save.
+func (r Retention) maxBytes(size, diskBytes, spare int64) (limit int64, squeezed bool) {
+	share := diskBytes / diskShare
+	wanted := cmp.Or(r.Bytes, share)
+	limit = min(wanted, max(size+spare, share))
+	return limit, limit < min(wanted, size)
+}
+
 // Trim deletes old history, and should be called about once a second. It waits on the disk.
-// spare is how much more of the disk history may take, and is negative if it must give some back.
+// spare is how much more of the disk history may take, and is negative if the disk is short of room.
 func (s *Service) Trim(keep Retention, diskBytes, spare int64) {
 	size, _ := s.loop.History.Usage()
-	if spare < 0 && size > 0 {
+	limit, squeezed := keep.maxBytes(size, diskBytes, spare)
+	if squeezed {
 		s.squeezed.Do(func() {
 			s.loop.Logger.Warn("the disk is nearly full, so the node is deleting its history of changes early: a feed that is behind may be unable to resume",
-				"history_bytes", size, "kept_bytes", max(size+spare, 0))
+				"history_bytes", size, "kept_bytes", limit)
 		})
 	}
-	s.loop.History.Trim(s.loop.Clock.Now().Mono, cmp.Or(keep.Age, DefaultAge), min(cmp.Or(keep.Bytes, diskBytes/diskShare), size+spare))
+	s.loop.History.Trim(s.loop.Clock.Now().Mono, cmp.Or(keep.Age, DefaultAge), limit)
 }
 
 // Close releases the history's files. It follows the closing of the engine, whose last flush syncs them.

@@ -47,7 +47,7 @@ func (s *script) catchUp(c *consumer) {
 	s.say("the feed has ended: %v", errors.Unwrap(c.ended))
 }
 
-// dropHistory treats the nodes' history as a full disk would, and then makes room again.
+// dropHistory deletes the nodes' history, and restarts them.
 func (s *script) dropHistory(args []string) {
 	for _, m := range s.some(args[0]) {
 		m.process.store.Changes.Trim(changes.Retention{}, 0, 0)
