@@ -96,9 +96,6 @@ func (r headReader) read(ctx context.Context, rest client.Span) error {
 			if rest.Start = next; !isAccount {
 				continue
 			}
-			if !m.showsUnder(r.prefix) {
-				continue
-			}
 			if err := r.count(ctx, m, page.KeyValues[i:]); err != nil {
 				return err
 			}
@@ -130,16 +127,19 @@ func (r headReader) count(ctx context.Context, m Merchant, kvs []*client.KeyValu
 		}
 		kvs = slices.Concat(kvs, found.Ops[0].Kvs)
 	}
-	if string(kvs[0].Key) != k.of(headKey) {
-		return m.damaged("it has no balance")
-	}
-	h, _, err := m.parseHead(&client.OpResult{Kvs: kvs[:1]})
 	currency := ""
 	if i := slices.IndexFunc(kvs, func(kv *client.KeyValue) bool { return string(kv.Key) == k.of(currencyKey) }); i >= 0 {
 		if currency = string(kvs[i].Value); !currencyForm.MatchString(currency) {
 			return m.damaged("%.20q is not a currency", currency)
 		}
 	}
+	if currency == "" && !m.showsUnder(r.prefix) {
+		return nil
+	}
+	if string(kvs[0].Key) != k.of(headKey) {
+		return m.damaged("it has no balance")
+	}
+	h, _, err := m.parseHead(&client.OpResult{Kvs: kvs[:1]})
 	r.census.add(m, currency, h)
 	return err
 }

@@ -46,6 +46,17 @@ func (l *Ledger) Feed(ctx context.Context, prefix string, opts client.FeedOption
 
 // FeedFrom is Ledger.Feed for a caller that has only a source of changes.
 func FeedFrom(ctx context.Context, feeder client.Feeder, prefix string, opts client.FeedOptions) iter.Seq2[FeedEvent, error] {
+	return feedOf(ctx, feeder, prefix, opts, func(m Merchant, entry *client.KeyValue) bool {
+		if m.showsUnder(prefix) {
+			return true
+		}
+		e, _ := m.parseEntry(entry)
+		return e.Transfer != "" // The workload makes none, and a change does not show its account's currency.
+	})
+}
+
+// feedOf is FeedFrom for the entries that are wanted.
+func feedOf(ctx context.Context, feeder client.Feeder, prefix string, opts client.FeedOptions, wanted func(Merchant, *client.KeyValue) bool) iter.Seq2[FeedEvent, error] {
 	return func(yield func(FeedEvent, error) bool) {
 		if feeder == nil {
 			yield(FeedEvent{}, fmt.Errorf("%w: the ledger's client has no feeds", ErrInvalid))
@@ -61,7 +72,7 @@ func FeedFrom(ctx context.Context, feeder client.Feeder, prefix string, opts cli
 				continue
 			}
 			for _, kv := range event.Change.GetPuts() {
-				if m, isEntry := ownerOfLiveEntry(kv.Key); isEntry && m.showsUnder(prefix) && !yield(m.posted(kv, event.Change, prefix), nil) {
+				if m, isEntry := ownerOfLiveEntry(kv.Key); isEntry && wanted(m, kv) && !yield(m.posted(kv, event.Change, prefix), nil) {
 					return
 				}
 			}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"iter"
@@ -41,10 +42,26 @@ func (l *Ledger) MerchantsAfter(ctx context.Context, prefix string, after Mercha
 	return l.merchantsIn(ctx, prefix, span)
 }
 
-// merchantsIn reads ahead of its caller, since each read may take a round trip to another region.
-// It adds listers only as the listing grows long, so a caller that stops early wastes few reads.
 func (l *Ledger) merchantsIn(ctx context.Context, prefix string, span client.Span) iter.Seq2[Merchant, error] {
 	return func(yield func(Merchant, error) bool) {
+		for page := range l.merchantPages(ctx, prefix, span) {
+			if page.err != nil {
+				yield(Merchant{}, page.err)
+				return
+			}
+			for _, m := range page.merchants {
+				if !yield(m, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// merchantPages reads ahead of its caller, since each read may take a round trip to another region.
+// It adds listers only as the listing grows long, so a caller that stops early wastes few reads.
+func (l *Ledger) merchantPages(ctx context.Context, prefix string, span client.Span) iter.Seq[merchantPage] {
+	return func(yield func(merchantPage) bool) {
 		var running sync.WaitGroup
 		defer running.Wait()
 		ctx, cancel := context.WithCancel(ctx)
@@ -52,7 +69,7 @@ func (l *Ledger) merchantsIn(ctx context.Context, prefix string, span client.Spa
 		start := func(parts ...client.Span) (started []lister) {
 			for _, part := range parts {
 				next := lister{part, make(chan merchantPage, listerReads)}
-				running.Go(func() { next.run(ctx, l) })
+				running.Go(func() { next.run(ctx, l, prefix) })
 				started = append(started, next)
 			}
 			return started
@@ -62,14 +79,8 @@ func (l *Ledger) merchantsIn(ctx context.Context, prefix string, span client.Spa
 		for listers, reads := start(span), 0; len(listers) > 0; {
 			first, rest := listers[0], listers[0].span
 			for page := range first.pages {
-				if page.err != nil {
-					yield(Merchant{}, page.err)
+				if !yield(page) || page.err != nil {
 					return
-				}
-				for _, m := range page.merchants {
-					if m.showsUnder(prefix) && !yield(m, nil) {
-						return
-					}
 				}
 				rest, reads = page.rest, reads+1
 			}
@@ -90,33 +101,43 @@ type lister struct {
 // merchantPage is the result of one read.
 type merchantPage struct {
 	merchants []Merchant
+	// archives has the parts of archives that the read has met and skipped, apart from their IDs.
+	archives []client.Span
 	// rest is what is left of the lister's span, and may be empty.
 	rest client.Span
 	err  error
 }
 
-func (r lister) run(ctx context.Context, l *Ledger) {
+func (r lister) run(ctx context.Context, l *Ledger, prefix string) {
 	defer close(r.pages)
 	page := merchantPage{rest: r.span}
 	for reads := 0; reads < listerReads && page.err == nil && !isEmpty(page.rest); reads++ {
-		page = l.readMerchants(ctx, page.rest)
+		page = l.readMerchants(ctx, prefix, page.rest)
 		r.pages <- page
 	}
 }
 
-func (l *Ledger) readMerchants(ctx context.Context, span client.Span) merchantPage {
+func (l *Ledger) readMerchants(ctx context.Context, prefix string, span client.Span) merchantPage {
 	found, err := l.scanOneRange(ctx, span, client.ScanOptions{MaxKeys: merchantPageKeys, KeysOnly: true})
 	if err != nil {
 		return merchantPage{err: err}
 	}
 	page := merchantPage{rest: span}
 	for _, kv := range found.KeyValues {
-		if string(kv.Key) < page.rest.Start {
+		key := string(kv.Key)
+		if key < page.rest.Start {
 			continue
 		}
-		m, isAccount, next := merchantAt(string(kv.Key))
-		if page.rest.Start = next; isAccount {
+		m, isAccount, next := merchantAt(key)
+		switch page.rest.Start = next; {
+		case !isAccount:
+			if archive := ledgerKey.FindString(key); archive != "" && !archivedID.MatchString(archive) {
+				page.archives = append(page.archives, client.Prefix(archive))
+			}
+		case m.showsUnder(prefix) || key == m.keys().of(currencyKey):
 			page.merchants = append(page.merchants, m)
+		case key < m.keys().of(currencyKey):
+			page.rest.Start = m.keys().of(currencyKey)
 		}
 	}
 	if found.Rest == nil {
@@ -136,8 +157,7 @@ func merchantAt(key string) (m Merchant, isAccount bool, next string) {
 	case match[3] != "":
 		return Merchant{}, false, client.Prefix(match[0]).End
 	}
-	number, _ := strconv.ParseUint(match[2], 10, 32) // It is eight digits.
-	m = Merchant{Region: match[1], Number: uint32(number)}
+	m = matchedMerchant(match)
 	return m, true, client.Prefix(m.String()).End
 }
 
@@ -151,4 +171,32 @@ func (m Merchant) checkListable() error {
 		return fmt.Errorf("%w: the region %.100q names a part of another account's archive", ErrInvalid, m.Region)
 	}
 	return nil
+}
+
+var (
+	// currencyOfAccount matches the key of an account's currency.
+	currencyOfAccount = regexp.MustCompile(`^([^}]+)/\{(\d{8})` + regexp.QuoteMeta(currencyKey) + `$`)
+	// archivedID matches the keys that are key groups of their own whatever braces they have. No account could be opened among them.
+	archivedID = regexp.MustCompile(`/\{\d{8}` + archiveIDs)
+)
+
+// eachMerchantInside visits the accounts with a currency that release 0.3 has opened in a part of an archive. It reads every key there.
+func (l *Ledger) eachMerchantInside(ctx context.Context, archive client.Span, visit func(Merchant) error) error {
+	for kv, err := range l.kv.All(ctx, archive, client.ScanOptions{KeysOnly: true}) {
+		if err == nil && bytes.HasSuffix(kv.Key, []byte(currencyKey)) {
+			if match := currencyOfAccount.FindStringSubmatch(string(kv.Key)); match != nil && !archivedID.MatchString(match[1]) {
+				err = visit(matchedMerchant(match))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// matchedMerchant takes a match whose first groups are a region and a merchant's number.
+func matchedMerchant(match []string) Merchant {
+	number, _ := strconv.ParseUint(match[2], 10, 32) // It is eight digits.
+	return Merchant{Region: match[1], Number: uint32(number)}
 }

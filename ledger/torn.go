@@ -23,7 +23,8 @@ type TornTransfer struct {
 	Sum      int64
 }
 
-// SettlingID, with a transfer's name after it, is the ID of a post that stands in for legs which cannot be posted again.
+// SettlingID, with a transfer's name after it, is the ID of a post that stands in for a leg which cannot be posted again.
+// A hyphen and any text may follow, so that one account can stand in for several legs.
 const SettlingID = "settle-"
 
 const (
@@ -32,6 +33,15 @@ const (
 	// accountsAtOnce bounds the pages of entries that are in memory.
 	accountsAtOnce = 64
 )
+
+// settledBy returns the name of the transfer for whose leg a post with the given ID stands in, or nothing.
+func settledBy(id string) string {
+	rest, settles := strings.CutPrefix(id, SettlingID)
+	if name, _, _ := strings.Cut(rest, "-"); settles && len(name) == transferNameBytes {
+		return name
+	}
+	return ""
+}
 
 // TornTransfers finds the transfers from before the call that lack a leg. One that release 0.3 posted shows only if the rest do not add up to zero.
 // It reads every entry of every account, twice if any is torn or transfers go on meanwhile. It needs a client.Transactor.
@@ -109,24 +119,30 @@ func (s *tornSearch) eachLeg(ctx context.Context, visit func(m Merchant, name st
 	var mu sync.Mutex
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(accountsAtOnce)
-	for m, err := range s.l.Merchants(ctx, "") {
-		if err != nil {
-			return cmp.Or(reads.Wait(), err)
+	read := func(m Merchant) error {
+		// This read does not overtake, so it waits for legs that have committed and have yet to be applied.
+		if _, err := s.l.transactor.Do(ctx, client.Batch{Then: []client.Op{client.Get(m.keys().of(headKey))}}); err != nil {
+			return err
 		}
-		reads.Go(func() error {
-			// This read does not overtake, so it waits for legs that have committed and have yet to be applied.
-			if _, err := s.l.transactor.Do(ctx, client.Batch{Then: []client.Op{client.Get(m.keys().of(headKey))}}); err != nil {
-				return err
+		return s.l.history(m).entriesAfter(ctx, new(Bookmark), math.MaxInt64, func(e storedEntry) bool {
+			if name := cmp.Or(e.Transfer, settledBy(e.ID)); name != "" {
+				mu.Lock()
+				visit(m, name, e)
+				mu.Unlock()
 			}
-			return s.l.history(m).entriesAfter(ctx, new(Bookmark), math.MaxInt64, func(e storedEntry) bool {
-				if settled, settles := strings.CutPrefix(e.ID, SettlingID); e.Transfer != "" || settles && len(settled) == transferNameBytes {
-					mu.Lock()
-					visit(m, cmp.Or(e.Transfer, settled), e)
-					mu.Unlock()
-				}
-				return true
-			})
+			return true
 		})
+	}
+	for page := range s.l.merchantPages(ctx, "", client.Span{}) {
+		if page.err != nil {
+			return cmp.Or(reads.Wait(), page.err)
+		}
+		for _, m := range page.merchants {
+			reads.Go(func() error { return read(m) })
+		}
+		for _, archive := range page.archives {
+			reads.Go(func() error { return s.l.eachMerchantInside(ctx, archive, read) })
+		}
 	}
 	return reads.Wait()
 }

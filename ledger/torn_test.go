@@ -81,3 +81,41 @@ func TestATransferThatLacksAnyOfItsLegsIsTorn(t *testing.T) {
 	}
 	wantTorn(0)
 }
+
+// openAsRelease3 gives a currency to an account whose name Open refuses.
+func openAsRelease3(t *testing.T, l *Ledger, m Merchant) {
+	k := m.keys()
+	check(t, errorOf(l.runOnHead(t.Context(), m, k.fenceIfNew(), k.touchHead(), client.Put(k.of(currencyKey), []byte("EUR")))))
+}
+
+func TestALegCountsWhateverItsAccountIsNamed(t *testing.T) {
+	for _, region := range []string{"west/{00000009~e/a", "west/{00000001~declined/a", "west/{00000009~load"} {
+		l, ctx, hidden := newMarket(t).ledger(nil), t.Context(), Merchant{region, 5}
+		openAsRelease3(t, l, hidden)
+		// The archived record of this ID has the key of a currency.
+		check(t, l.kv.Put(ctx, hidden.keys().id(archiveIDs, "b/{00000006"+currencyKey), declined.record(digest{})))
+		check(t, errorOf(l.Transfer(ctx, Transfer{ID: "a", Legs: []Leg{{hidden, -5, nil}, {shop, 5, nil}}})))
+		if torn, err := l.TornTransfers(ctx); err != nil || len(torn) > 0 {
+			t.Errorf("%s: of a whole transfer, got %v, %v", region, torn, err)
+		}
+		check(t, errorOf(l.kv.DeleteRange(ctx, client.Prefix(shop.String()))))
+		if torn, err := l.TornTransfers(ctx); err != nil || len(torn) != 1 || torn[0].Merchant != hidden {
+			t.Errorf("%s: with only its leg left, got %v, %v", region, torn, err)
+		}
+	}
+}
+
+func TestOneAccountCanStandInForSeveralLegs(t *testing.T) {
+	l, ctx, payer, payee := newMarket(t).ledger(nil), t.Context(), Merchant{"north", 1}, Merchant{"north", 2}
+	transfer := Transfer{ID: "a", Legs: []Leg{{buyer, -7, nil}, {shop, 7, nil}, {payer, -7, nil}, {payee, 7, nil}}}
+	check(t, errors.Join(errorOf(l.Open(ctx, payer, "EUR")), errorOf(l.Open(ctx, payee, "EUR")), errorOf(l.Transfer(ctx, transfer))))
+	for _, lost := range []Merchant{shop, payee} {
+		check(t, errorOf(l.kv.DeleteRange(ctx, client.Prefix(lost.String()))))
+	}
+	for i, want := range []int{1, 0} {
+		check(t, errorOf(l.Post(ctx, fees, Posting{ID: fmt.Sprint(SettlingID, transfer.name(""), "-", i), Amount: 7})))
+		if torn, err := l.TornTransfers(ctx); err != nil || len(torn) != want {
+			t.Errorf("after post %d: got %v, %v", i, torn, err)
+		}
+	}
+}

@@ -73,7 +73,10 @@ func (l *Ledger) takeOffLaterEntries(ctx context.Context, prefix string, cut *cl
 	if err != nil || end.Time <= cut.Time {
 		return err
 	}
-	for event, err := range l.Feed(ctx, prefix, client.FeedOptions{Cursor: cut.Cursor}) {
+	counted := func(m Merchant, _ *client.KeyValue) bool {
+		return m.showsUnder(prefix) || heads.byRegion[m.Region] != nil
+	}
+	for event, err := range feedOf(ctx, l.feeder, prefix, client.FeedOptions{Cursor: cut.Cursor}, counted) {
 		switch e := event.Entry; {
 		case err != nil:
 			return err

@@ -17,6 +17,7 @@ func (m Merchant) isInvented() bool {
 }
 
 // showsUnder takes a prefix of m's keys. An invented account shows only if that has its whole region.
+// The workload gives none a currency. One that release 0.3 gave a currency can have real legs, so callers show it anyway.
 func (m Merchant) showsUnder(prefix string) bool {
 	return len(prefix) >= len(m.Region) || !m.isInvented()
 }

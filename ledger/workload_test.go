@@ -33,3 +33,31 @@ func TestTheWorkloadsAccountsShowOnlyUnderAPrefixThatNamesThem(t *testing.T) {
 	}
 	wantError(t, errorOf(l.Open(ctx, invented, "EUR")), ErrInvalid)
 }
+
+func TestAnAccountWithACurrencyIsInTheBooksThoughItIsNamedLikeTheWorkloads(t *testing.T) {
+	s, ctx, m := newMarket(t), t.Context(), Merchant{"east/{00000078~load", 78}
+	l := s.ledger(nil)
+	openAsRelease3(t, l, m)
+	check(t, errorOf(l.Transfer(ctx, Transfer{ID: "a", Legs: []Leg{{m, -5, nil}, {shop, 5, nil}}})))
+	check(t, errorOf(l.Post(ctx, m, Posting{ID: "after the cut", Amount: 20})))
+	change := func(seq, at int64) *api.Change {
+		entry, err := l.kv.Get(ctx, m.keys().entry(liveEntries, seq))
+		check(t, err)
+		return &api.Change{CommitTime: at, Puts: []*api.KeyValue{{Key: []byte(m.keys().of(headKey))}, entry}}
+	}
+	l = withChanges(s.kv, change(1, 1), change(2, 15))
+	if sum, err := l.TrialBalance(ctx, ""); err != nil || sum.Totals["EUR"].Int64() != 1000 {
+		t.Errorf("the trial balance is %v, %v, want the buyer's deposit alone", sum.Totals, err)
+	}
+	listed := false
+	for found, err := range l.Merchants(ctx, "") {
+		check(t, err)
+		listed = listed || found == m
+	}
+	for event, err := range l.Feed(ctx, "", client.FeedOptions{Cursor: "c"}) {
+		if check(t, err); !listed || event.Entry == nil {
+			t.Errorf("listed: %v, and the feed starts with %+v", listed, event)
+		}
+		break
+	}
+}

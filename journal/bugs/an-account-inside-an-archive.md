@@ -19,6 +19,13 @@ Counting them was rejected: an archived ID can be exactly such a key, and findin
 
 `TestNoAccountIsOpenedWhereAListingWouldMissIt`.
 
-## What is left
+## Its transfers were called torn
 
-A later independent test, by a model, found that `reconcile --all` calls such an account's transfers torn, even the one that empties it. Finding the account means reading into every archive, which was not built. `TestALegInAnAccountInsideAnArchiveIsNotLost` is marked `leg-inside-an-archive`.
+A later independent test, by a model, found that `reconcile --all` called such an account's transfers torn, even the one that empties it. It also missed a torn transfer whose only surviving leg was there.
+
+The search for torn transfers now reads the keys of every archive that the listing skips, and takes in each account that has a currency there. It leaves out `~id/`, where each key is a group of its own, so that no release with transfers could open an account.
+Looking only after a transfer seemed torn would have cost nothing on sound books, but would have kept the second fault.
+
+**Cost.** `reconcile --all` reads the key of each archived entry once or twice more, the workload's too. Listings, the feed and the trial balance still skip archives, so the upgrade steps say to empty such an account.
+
+**Test.** `TestALegCountsWhateverItsAccountIsNamed`, which failed before.

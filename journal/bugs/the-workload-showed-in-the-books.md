@@ -18,3 +18,10 @@ Other keys for the workload would not have hidden the accounts that it has alrea
 ## Test
 
 `TestTheWorkloadsAccountsShowOnlyUnderAPrefixThatNamesThem`, which failed before the fix. Two tests of listings had used such a region for an account inside another's keys, and now use another name.
+
+## That fix hid real legs
+
+A model suspected from reading that release 0.3 could open such an account with a currency. A unit test showed the result: the trial balance was off by its leg, and its transfers were called torn.
+
+The workload gives no account a currency, and a leg needs one. So listings and trial balances now leave out only accounts that have none. The feed cannot see a currency, and shows such an account's legs.
+Asking for each account's currency there would cost a read for every merchant of the workload. The test is `TestAnAccountWithACurrencyIsInTheBooksThoughItIsNamedLikeTheWorkloads`, which failed before.
