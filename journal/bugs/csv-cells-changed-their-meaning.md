@@ -25,3 +25,8 @@ The columns `Currency (ISO)` and `Transaction Type` were ignored, and are now ch
 
 Advising a new column `kind` would not do: the wider escapes of today's statements would then take the apostrophe from an ID `'2027-001` that 0.3 wrote as it was.
 The cost is that a foreign file with those five columns has its data unescaped, as in 0.3.
+
+## That cost was a wrong answer too
+
+Such a foreign file had its ID `'007` posted as `007`. No rule can tell it from a statement of 0.3 without `seq`, so a cell that would be an escape now refuses either file by its line. That also deleted the list of 0.3's escapes.
+Whoever imports an old statement must take its escapes out first. `TestWhatMayBeAnOldStatementsEscapeIsRefused` failed before, and replaces `TestAnOldStatementWithoutSeqLosesItsEscapes`.

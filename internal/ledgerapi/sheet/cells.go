@@ -40,25 +40,22 @@ func (h header) parseID(cell string) (string, error) {
 	case ruinedID.MatchString(cell):
 		return "", fmt.Errorf("the ID %.40q is what a spreadsheet or a database leaves of a value that it has rounded or lost: "+
 			"format the column as text and fill it in again, or use 'ledger post' for an ID that is really so", cell)
-	case h.mayKeepApostrophe(cell):
+	case !h.statement && strings.HasPrefix(cell, "'") && needsQuote(cell):
 		return "", fmt.Errorf("the apostrophe may or may not belong to the ID %.40q: remove it, or use 'ledger post' for an ID that has one", cell)
 	}
 	return fromTextCell(cell), nil
 }
 
-func (h header) parseData(cell string) string {
-	if !h.escaped || h.mayKeepApostrophe(cell) {
-		return cell
+// parseData undoes a statement's escapes, and refuses what would be one if the file is a statement from release 0.3.
+func (h header) parseData(cell string) (string, error) {
+	switch text := fromTextCell(cell); {
+	case h.statement:
+		return text, nil
+	case h.mayBeOldStatement && text != cell:
+		return "", fmt.Errorf("the data %.40q may or may not be escaped, since the file has a statement's columns: "+
+			"write all data as it is to be posted, and remove the column balance", cell)
 	}
-	return fromTextCell(cell)
-}
-
-// alwaysEscaped matches the text before which an apostrophe is an escape in the statements of every release.
-var alwaysEscaped = regexp.MustCompile(`^'+(?:` + formula + `|(?:0\d+|\d{12,}|[\d.,]+[eE][+-]?\d+)$)`)
-
-// mayKeepApostrophe reports whether a cell looks like an escape, in a file that is not known to have such escapes.
-func (h header) mayKeepApostrophe(cell string) bool {
-	return !h.statement && strings.HasPrefix(cell, "'") && needsQuote(cell) && (!h.escaped || !alwaysEscaped.MatchString(cell))
+	return cell, nil
 }
 
 // timeLayouts all start with the year, since 01/02/2027 has two meanings. Those with seconds also take a fraction.

@@ -33,8 +33,8 @@ type header struct {
 	padded bool
 	// statement means that every row must give its kind.
 	statement bool
-	// escaped means that it is a statement, or what errNoKinds advises making of one from release 0.3.
-	escaped bool
+	// mayBeOldStatement means that it has the columns that errNoKinds advises leaving in a statement from release 0.3.
+	mayBeOldStatement bool
 	// currencies has the index of each column that gives the currency.
 	currencies []int
 	// width counts its cells, with any empty ones at the end.
@@ -84,7 +84,7 @@ func newHeader(above []string, line string, separator rune, names []string) (hea
 	if h.statement = isStatement(names); h.statement && !slices.Contains(names, "kind") {
 		return header{}, fmt.Errorf("line %d: %w", h.line, errNoKinds)
 	}
-	h.escaped = h.statement || hasStatementDetails(names)
+	h.mayBeOldStatement = !h.statement && hasStatementDetails(names)
 	for i, name := range names {
 		switch known := slices.Contains(requiredColumns, name) || slices.Contains(optionalColumns, name) || h.statement && name == "kind"; {
 		case known && slices.Index(names, name) != i:

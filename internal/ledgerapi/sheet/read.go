@@ -153,6 +153,10 @@ func (h header) parse(cells []string) (row Row, sign kindSign, err error) {
 	if row.Currency, err = h.currencyOf(cells); err != nil {
 		return row, sign, err
 	}
-	row.Data = []byte(h.parseData(written("data")))
+	data, err := h.parseData(written("data"))
+	if err != nil {
+		return row, sign, err
+	}
+	row.Data = []byte(data)
 	return row, sign, row.Check(row.Merchant)
 }

@@ -214,15 +214,16 @@ func TestLongerNamesOfTheCurrencyAndTheTypeCount(t *testing.T) {
 	}
 }
 
-func TestAnOldStatementWithoutSeqLosesItsEscapes(t *testing.T) {
-	const start = "account,date,time,id,amount,balance,currency,data\neast/1,2027-01-09,,'007,5,5,EUR,"
-	for cell, data := range map[string]string{
-		"'+44 20": "+44 20", "'007": "007", `"""tea\x3b -10%"""`: "tea; -10%",
-		"'2027-001": "'2027-001", // Release 0.3 had no such escape.
-	} {
-		if got, err := readRows([]byte(start + cell)); err != nil || got.Rows[0].ID != "007" || string(got.Rows[0].Data) != data {
-			t.Errorf("%s gave %s, %v", cell, describe(got), err)
+// The file may be a statement from release 0.3 without its column seq, or another program's.
+func TestWhatMayBeAnOldStatementsEscapeIsRefused(t *testing.T) {
+	const start = "account,date,time,balance,currency,amount,id,data\neast/1,2027-01-09,,5,EUR,5,"
+	for _, cells := range []string{"'007,tea", "a,'+44 20", "a,'007", "a,'2027-001", `a,"""tea\x3b -10%"""`} {
+		if got, err := readRows([]byte(start + cells)); err == nil || !strings.Contains(err.Error(), "may or may not") {
+			t.Errorf("%s gave %s, %v", cells, describe(got), err)
 		}
+	}
+	if got, err := readRows([]byte(start + "007,'tis")); err != nil || got.Rows[0].ID != "007" || string(got.Rows[0].Data) != "'tis" {
+		t.Errorf("plain cells gave %s, %v", describe(got), err)
 	}
 }
 
