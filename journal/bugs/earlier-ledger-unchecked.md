@@ -63,3 +63,12 @@ A node that has yet to cache the first route still answers it in full.
 Two other ways in remain, and the upgrade steps name both: a program of 0.1 that is never restarted, and a copy of the old package that is compiled against a later client. Neither can post to a merchant of format 2.
 
 The old package wrote `ledger/testdata/format-1` before it was deleted. The tests are `TestOnlyTheGoClientOfTheFirstReleaseIsRefused` and `ledger/format1_test.go`, and those named above are gone.
+
+## Its posts are refused too
+
+The three ways in were marked `first-ledger-gets-in`. They all end in the same batch, so a node now refuses that as it arrives from a user. The table above rejected this because the store would have to know the ledger's keys.
+But the check fits beside the gateway's other refusals, and any batch without exactly two conditions, four operations and one alternative passes it by those counts. Refusing every condition on `}/archived` would be shorter, and could refuse another program's keys.
+
+Such a program can now post nothing from the upgrade on, so it cannot go unnoticed until a recovery. Its reads are plain gets, which no node can tell from ours, so the guarantees still assume that none is in use.
+
+`TestThePostOfTheFirstLedgerIsRefusedHoweverItGotIn` failed before.

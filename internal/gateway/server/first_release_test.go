@@ -2,17 +2,17 @@ package server_test
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"testing"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/encoding"
+	"google.golang.org/protobuf/encoding/prototext"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/gateway/server"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 // unnamed is protobuf's codec under the plain content type, as a generated stub sends it.
@@ -65,17 +65,27 @@ func TestOnlyTheGoClientOfTheFirstReleaseIsRefused(t *testing.T) {
 	}
 }
 
-func TestTheFirstReleaseCannotDialANodeWithNoRoutesByItsClustersID(t *testing.T) {
-	locate := func(_ context.Context, req *api.LocateRequest) (*api.LocateResponse, error) {
-		if req.Cached {
-			return new(api.LocateResponse), nil
+// It may have dialled earlier, have been built with a later client, or have named its cluster to a node with no routes.
+func TestThePostOfTheFirstLedgerIsRefusedHoweverItGotIn(t *testing.T) {
+	const post = `conditions{key:"east/{00000042}/id/a" target:TARGET_VERSION comparison:COMPARISON_EQUAL}
+		conditions{key:"east/{00000042}/archived" target:TARGET_VERSION comparison:COMPARISON_EQUAL}
+		then_ops{add{key:"east/{00000042}/seq" delta:1}} then_ops{add{key:"east/{00000042}/balance" delta:5}}
+		then_ops{put{key:"east/{00000042}/e/"}} then_ops{put{key:"east/{00000042}/id/a"}} else_ops{get{key:"east/{00000042}/id/a"}}`
+	kv := serve(t, server.Config{Store: &store{submit: succeed}})
+	for _, renamed := range []string{"", "/archived", "/seq", "/balance", "/e/"} {
+		text, req := post, &api.Request{Batch: new(api.Batch), Id: &api.RequestID{Nonce: make([]byte, batch.NonceBytes)}}
+		if renamed != "" {
+			text = strings.Replace(post, renamed, "/other", 1) // That is another program's batch.
 		}
-		return &api.LocateResponse{Ranges: []*api.LocatedRange{{}}}, nil
+		must(0, prototext.Unmarshal([]byte(text), req.Batch))
+		stream := must(kv.Stream(t.Context()))
+		must(0, stream.Send(&api.Requests{Requests: []*api.Request{req}}))
+		frame := must(stream.Recv())
+		for len(frame.Responses) == 0 {
+			frame = must(stream.Recv())
+		}
+		if got := frame.Responses[0].Error; (got != nil) != (renamed == "") || got != nil && !strings.Contains(got.Message, "rebuild") {
+			t.Errorf("with %q renamed, got %v", renamed, got)
+		}
 	}
-	kv := serve(t, server.Config{Cluster: "ours", Store: &store{submit: succeed}, Locate: locate})
-	var bug error
-	if page, err := kv.Locate(rpc.ForCluster(t.Context(), "ours"), &api.LocateRequest{Limit: 512}); err == nil && len(page.Ranges) > 0 {
-		bug = errors.New("the lookup with which 0.1 dials was answered in full")
-	}
-	known.Failure(t, "first-ledger-gets-in", bug)
 }

@@ -141,6 +141,8 @@ func (s *Server) forbidUser(who *auth.Caller, req *api.Request, denied error, cl
 		return session.Refusal(api.Code_CODE_INVALID, "only 'leasekeeper restore' may ignore locks")
 	case batch.StepOf(req.Batch) != nil:
 		return session.Refusal(api.Code_CODE_INVALID, "only nodes may send the steps of a transaction")
+	case isFirstLedgersPost(req.Batch):
+		return session.Refusal(api.Code_CODE_INVALID, firstLedgerRefused)
 	case denied != nil:
 		return session.Refusal(api.Code_CODE_DENIED, denied.Error())
 	}
