@@ -307,3 +307,15 @@ func TestLeasesWithinAnEpochAreNotTakenForARecovery(t *testing.T) {
 	_, err := c.ledger().Reconcile(t.Context(), shop)
 	check(t, err)
 }
+
+// A recovery with no epoch leaps at least this far above any lease that a client can have seen.
+func TestARecoveryWithNoEpochIsNoticedJustAfterACheck(t *testing.T) {
+	c := archivedShop(t)
+	c.recover(&c.archive, len(c.archive.writes))
+	postEach(t, c.ledger(), 1, "new", "newer")
+	kept, checked := len(c.archive.writes), c.archive.sequence
+	archiveAll(t, c.ledger())
+	c.recover(&c.archive, kept)
+	c.archive.sequence = checked + recoveryLeap
+	check(t, postedAgain(t, c, "new"))
+}

@@ -95,6 +95,15 @@ func (o *outset) startEpoch(c *Census, generation uint64) {
 	}
 }
 
+// delay is how long after the census the ranges may start. With no epoch, clients notice a later recovery only by a leap
+// in the term. One that knows nothing of this one has only the time to leap by, so no client may see this term sooner.
+func (o *outset) delay() time.Duration {
+	if o.epoch != 0 {
+		return 0
+	}
+	return termLeap * revisionEvery
+}
+
 // begin gives a range its first generation, and its epoch if the recovery has one. r.Damaged must be final.
 func (o *outset) begin(r *Rebuild) {
 	switch source := r.Source; {

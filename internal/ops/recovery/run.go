@@ -263,6 +263,9 @@ func (r *round) rebuild(ctx context.Context) error {
 	}
 	view := r.View.Encode()
 	for _, prepare := range []bool{true, false} {
+		if !prepare && len(work) > 0 && !system.Pause(ctx, time.Until(r.Taken.Add(r.outset.delay()))) {
+			return context.Cause(ctx)
+		}
 		err := r.callMembers(func(h *Host, node api.RecoveryClient) error {
 			for some := range slices.Chunk(work[h.Node()], perCall) {
 				req := &api.RebuildRequest{ClusterId: r.View.Cluster, Ranges: some, View: view, LastRangeId: uint64(r.lastRange), Prepare: prepare}
