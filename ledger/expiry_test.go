@@ -105,6 +105,7 @@ func captureAfterAStepBack(t *testing.T, late time.Duration, diskFull bool) erro
 func TestAHoldThatWasShownAsExpiredStaysSo(t *testing.T) {
 	check(t, captureAfterAStepBack(t, 240*time.Millisecond, false))
 	check(t, captureAfterAStepBack(t, 240*time.Millisecond, true))
+	check(t, captureAfterAStepBack(t, clockAllowance/2, true))
 	check(t, captureAfterAStepBack(t, 10*time.Second, false))
 	known.Failure(t, "unrecorded-expiry", captureAfterAStepBack(t, 10*time.Second, true))
 }

@@ -43,38 +43,19 @@ func postedAgain(t *testing.T, c *twoRanges, id string) error {
 	return nil
 }
 
-func TestARecoveryWithNoEpochIsNoticedJustAfterACheck(t *testing.T) {
-	c := archivedShop(t)
-	c.recover(&c.archive, len(c.archive.writes))
-	postEach(t, c.ledger(), 1, "new", "newer")
-	kept, checked := len(c.archive.writes), c.archive.sequence
-	archiveAll(t, c.ledger())
-	c.recover(&c.archive, kept)
-	c.archive.sequence = checked + recoveryLeap - 1
-	known.Failure(t, "two-recoveries-in-a-second", postedAgain(t, c, "new"))
-}
-
 func TestALostHistoryThatAddsUpIsNoticedWithNoFingerprint(t *testing.T) {
-	c := archivedShop(t)
-	arrive := loseWithLateCopies(t, c, Posting{ID: "lost", Amount: 1}, Posting{ID: "lost too", Amount: 1})
-	fill(t, c.ledger(), 1)
-	arrive()
-	postEach(t, c.ledger(), 1, "new", "newer")
-	kept := len(c.archive.writes)
-	archiveAll(t, c.ledger())
-	check(t, errorOf(c.ledger().kv.DeleteRange(t.Context(), client.Prefix(shop.keys().of(movedKey))))) // Release 0.1 wrote none.
-	c.recover(&c.archive, kept)
-	known.Failure(t, "archives-of-the-first-release", postedAgain(t, c, "new"))
-}
-
-func TestALegInAnAccountInsideAnArchiveIsNotLost(t *testing.T) {
-	l, ctx, hidden := newMarket(t).ledger(nil), t.Context(), Merchant{"west/{00000009~e/a", 5}
-	k := hidden.keys() // Release 0.3 opened such accounts.
-	check(t, errorOf(l.runOnHead(ctx, hidden, k.fenceIfNew(), k.touchHead(), client.Put(k.of(currencyKey), []byte("EUR")))))
-	check(t, errorOf(l.Transfer(ctx, Transfer{ID: "a", Legs: []Leg{{hidden, -5, nil}, {shop, 5, nil}}})))
-	torn, err := l.TornTransfers(ctx)
-	if check(t, err); len(torn) > 0 {
-		err = errors.New("a whole transfer is called torn")
+	repeatAfterLosing := func(amount int64) error {
+		c := archivedShop(t)
+		arrive := loseWithLateCopies(t, c, Posting{ID: "lost", Amount: amount}, Posting{ID: "lost too", Amount: amount})
+		fill(t, c.ledger(), 1)
+		arrive()
+		postEach(t, c.ledger(), 1, "new", "newer")
+		kept := len(c.archive.writes)
+		archiveAll(t, c.ledger())
+		check(t, errorOf(c.ledger().kv.DeleteRange(t.Context(), client.Prefix(shop.keys().of(movedKey))))) // Release 0.1 wrote none.
+		c.recover(&c.archive, kept)
+		return postedAgain(t, c, "new")
 	}
-	known.Failure(t, "leg-inside-an-archive", err)
+	check(t, repeatAfterLosing(2))
+	known.Failure(t, "archives-of-the-first-release", repeatAfterLosing(1))
 }

@@ -23,7 +23,16 @@ The write waits only for a capture of those very holds, where the read used to w
 
 ## What is left
 
-A read that cannot write is still undone if the clocks then go back by over a second. Nothing can be remembered there, so the only cure is to show the hold as open, which is wrong at once. It is marked `unrecorded-expiry`.
+A read that cannot write is still undone if the clocks then go back by over a second. Nothing can be remembered there, so the only cure is to show the hold as open, which is wrong at once. It is marked `unrecorded-expiry`, and its test fails outright for a step of one second.
+
+No fix is possible for a read that stores nothing. Take a run in which the clocks pass the expiry, the read happens, every node restarts and the clocks go back. Take another with no read, in which the clocks never passed the expiry.
+The disks and clocks are the same in both, and the capture must succeed in the second. So the read would have to write, fail, or show an expired hold as open for as long as the disks are full.
+
+| Narrowing | Fault |
+|---|---|
+| The leaseholder remembers the highest time that it has shown | A failover forgets it, and a clock that was far ahead would expire every new hold |
+| On full disks, delete only the hold's own key, which a capture tests | Every release frees the money on condition that this key is there, so 0.3 would lose the amount |
+| Let an expiry write into the disks' reserve | It adds to counters and puts a note, so the store cannot tell it from a post. Each such write also fills the log that the reserve is kept for |
 
 ## Tests
 

@@ -28,4 +28,7 @@ An archiver hashes each entry's ID, and reads the group once more for each page 
 ## Why format 1 stays open
 
 Take two histories that 0.1 archived, with the same amounts and the same newest entry. They leave the same keys in the group, so an archive that has gone back to the lost one is exactly the sound archive of that history. No check can refuse it without refusing every sound account of 0.1 after a restore.
-Hashing the old archive at the upgrade would protect only against recoveries that come after that, and was not built. The mark is `archives-of-the-first-release`.
+Hashing the old archive at the upgrade would protect only against recoveries that come after that, and was not built. It would not help the marked case, in which the first recovery that our package sees has already uncovered the lost history.
+Nor do revisions help, since the group keeps none of an entry that has left it. Both histories must have been written by 0.1's package, with a recovery between them, and nodes now refuse its posts.
+
+The mark is `archives-of-the-first-release`. Its test fails outright if a lost history with other amounts passes.
