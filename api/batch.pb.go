@@ -1364,7 +1364,10 @@ type Scan struct {
 	// Filter and sort before max_keys applies. Such a scan ignores max_bytes, and
 	// returns all that it selects from its range or undoes the batch. Alone in its
 	// batch it may return 60 MiB, counting 128 bytes more for each key.
-	Selection     *Selection `protobuf:"bytes,8,opt,name=selection,proto3" json:"selection,omitempty"`
+	Selection *Selection `protobuf:"bytes,8,opt,name=selection,proto3" json:"selection,omitempty"`
+	// Ask for OpResult.pending_puts. It counts only directly in the then_ops of a request that
+	// does not write, and only for the key group in which the scan starts.
+	PendingPuts   bool `protobuf:"varint,9,opt,name=pending_puts,json=pendingPuts,proto3" json:"pending_puts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1453,6 +1456,13 @@ func (x *Scan) GetSelection() *Selection {
 		return x.Selection
 	}
 	return nil
+}
+
+func (x *Scan) GetPendingPuts() bool {
+	if x != nil {
+		return x.PendingPuts
+	}
+	return false
 }
 
 // Selection chooses among a Scan's keys, as etcd's Range does. It does not lower
@@ -2021,8 +2031,10 @@ type OpResult struct {
 	// key for the count. It differs from resume if the Scan also met a limit.
 	CountResume []byte `protobuf:"bytes,5,opt,name=count_resume,json=countResume,proto3" json:"count_resume,omitempty"`
 	// The positions in DeleteRange.known of keys that were deleted and are not in kvs.
-	Known         []uint32           `protobuf:"varint,6,rep,packed,name=known,proto3" json:"known,omitempty"`
-	Transaction   *TransactionResult `protobuf:"bytes,7,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Known       []uint32           `protobuf:"varint,6,rep,packed,name=known,proto3" json:"known,omitempty"`
+	Transaction *TransactionResult `protobuf:"bytes,7,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// Set for a Scan that asked, except by nodes of release 0.3 and earlier.
+	PendingPuts   *PendingPuts `protobuf:"bytes,8,opt,name=pending_puts,json=pendingPuts,proto3" json:"pending_puts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2106,6 +2118,60 @@ func (x *OpResult) GetTransaction() *TransactionResult {
 	return nil
 }
 
+func (x *OpResult) GetPendingPuts() *PendingPuts {
+	if x != nil {
+		return x.PendingPuts
+	}
+	return nil
+}
+
+// PendingPuts names the keys that a read has overtaken a put of. Each is put, with no splice
+// in the key, by a commuting part that had voted when the read began, and may yet commit or abort.
+type PendingPuts struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Positions in OpResult.kvs, in rising order.
+	Positions     []uint32 `protobuf:"varint,1,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PendingPuts) Reset() {
+	*x = PendingPuts{}
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PendingPuts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PendingPuts) ProtoMessage() {}
+
+func (x *PendingPuts) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PendingPuts.ProtoReflect.Descriptor instead.
+func (*PendingPuts) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *PendingPuts) GetPositions() []uint32 {
+	if x != nil {
+		return x.Positions
+	}
+	return nil
+}
+
 type TransactionResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Whether every part has run. If not, none has written anything.
@@ -2122,7 +2188,7 @@ type TransactionResult struct {
 
 func (x *TransactionResult) Reset() {
 	*x = TransactionResult{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2134,7 +2200,7 @@ func (x *TransactionResult) String() string {
 func (*TransactionResult) ProtoMessage() {}
 
 func (x *TransactionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2147,7 +2213,7 @@ func (x *TransactionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
 func (*TransactionResult) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{22}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransactionResult) GetCommitted() bool {
@@ -2193,7 +2259,7 @@ type PartResult struct {
 
 func (x *PartResult) Reset() {
 	*x = PartResult{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2271,7 @@ func (x *PartResult) String() string {
 func (*PartResult) ProtoMessage() {}
 
 func (x *PartResult) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2284,7 @@ func (x *PartResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartResult.ProtoReflect.Descriptor instead.
 func (*PartResult) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{23}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PartResult) GetResult() *BatchResult {
@@ -2278,7 +2344,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[24]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2356,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[24]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2369,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{24}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -2431,7 +2497,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\vkey_splices\x18\x02 \x03(\v2\x16.leasekeeper.v1.SpliceR\n" +
 	"keySplices\x12\x1e\n" +
 	"\n" +
-	"with_clock\x18\xaa\x01 \x01(\bR\twithClock\"\xec\x01\n" +
+	"with_clock\x18\xaa\x01 \x01(\bR\twithClock\"\x8f\x02\n" +
 	"\x04Scan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +
@@ -2440,7 +2506,8 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x05 \x01(\rR\bmaxBytes\x12\x1b\n" +
 	"\tkeys_only\x18\x06 \x01(\bR\bkeysOnly\x12\x14\n" +
 	"\x05count\x18\a \x01(\bR\x05count\x127\n" +
-	"\tselection\x18\b \x01(\v2\x19.leasekeeper.v1.SelectionR\tselection\"\xa1\x02\n" +
+	"\tselection\x18\b \x01(\v2\x19.leasekeeper.v1.SelectionR\tselection\x12!\n" +
+	"\fpending_puts\x18\t \x01(\bR\vpendingPuts\"\xa1\x02\n" +
 	"\tSelection\x12(\n" +
 	"\x10min_mod_revision\x18\x01 \x01(\x03R\x0eminModRevision\x12(\n" +
 	"\x10max_mod_revision\x18\x02 \x01(\x03R\x0emaxModRevision\x12.\n" +
@@ -2490,7 +2557,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\vBatchResult\x12\x1c\n" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x12)\n" +
 	"\x10failed_condition\x18\x02 \x01(\rR\x0ffailedCondition\x122\n" +
-	"\aresults\x18\x03 \x03(\v2\x18.leasekeeper.v1.OpResultR\aresults\"\x97\x02\n" +
+	"\aresults\x18\x03 \x03(\v2\x18.leasekeeper.v1.OpResultR\aresults\"\xd7\x02\n" +
 	"\bOpResult\x12*\n" +
 	"\x03kvs\x18\x01 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x03kvs\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x16\n" +
@@ -2498,7 +2565,10 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x05batch\x18\x04 \x01(\v2\x1b.leasekeeper.v1.BatchResultR\x05batch\x12!\n" +
 	"\fcount_resume\x18\x05 \x01(\fR\vcountResume\x12\x14\n" +
 	"\x05known\x18\x06 \x03(\rR\x05known\x12C\n" +
-	"\vtransaction\x18\a \x01(\v2!.leasekeeper.v1.TransactionResultR\vtransaction\"\xa5\x01\n" +
+	"\vtransaction\x18\a \x01(\v2!.leasekeeper.v1.TransactionResultR\vtransaction\x12>\n" +
+	"\fpending_puts\x18\b \x01(\v2\x1b.leasekeeper.v1.PendingPutsR\vpendingPuts\"+\n" +
+	"\vPendingPuts\x12\x1c\n" +
+	"\tpositions\x18\x01 \x03(\rR\tpositions\"\xa5\x01\n" +
 	"\x11TransactionResult\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12\x1f\n" +
 	"\vfailed_part\x18\x02 \x01(\rR\n" +
@@ -2558,7 +2628,7 @@ func file_leasekeeper_v1_batch_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_batch_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_leasekeeper_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_leasekeeper_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_leasekeeper_v1_batch_proto_goTypes = []any{
 	(Target)(0),               // 0: leasekeeper.v1.Target
 	(Comparison)(0),           // 1: leasekeeper.v1.Comparison
@@ -2585,9 +2655,10 @@ var file_leasekeeper_v1_batch_proto_goTypes = []any{
 	(*Splice)(nil),            // 22: leasekeeper.v1.Splice
 	(*BatchResult)(nil),       // 23: leasekeeper.v1.BatchResult
 	(*OpResult)(nil),          // 24: leasekeeper.v1.OpResult
-	(*TransactionResult)(nil), // 25: leasekeeper.v1.TransactionResult
-	(*PartResult)(nil),        // 26: leasekeeper.v1.PartResult
-	(*KeyValue)(nil),          // 27: leasekeeper.v1.KeyValue
+	(*PendingPuts)(nil),       // 25: leasekeeper.v1.PendingPuts
+	(*TransactionResult)(nil), // 26: leasekeeper.v1.TransactionResult
+	(*PartResult)(nil),        // 27: leasekeeper.v1.PartResult
+	(*KeyValue)(nil),          // 28: leasekeeper.v1.KeyValue
 }
 var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	4,  // 0: leasekeeper.v1.Batch.conditions:type_name -> leasekeeper.v1.Condition
@@ -2611,7 +2682,7 @@ var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	2,  // 18: leasekeeper.v1.Step.verb:type_name -> leasekeeper.v1.Verb
 	7,  // 19: leasekeeper.v1.Step.part:type_name -> leasekeeper.v1.Part
 	10, // 20: leasekeeper.v1.PutMany.pairs:type_name -> leasekeeper.v1.Pair
-	27, // 21: leasekeeper.v1.Import.kvs:type_name -> leasekeeper.v1.KeyValue
+	28, // 21: leasekeeper.v1.Import.kvs:type_name -> leasekeeper.v1.KeyValue
 	13, // 22: leasekeeper.v1.Import.loss:type_name -> leasekeeper.v1.LossChange
 	12, // 23: leasekeeper.v1.Import.part:type_name -> leasekeeper.v1.PartRecord
 	22, // 24: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
@@ -2620,16 +2691,17 @@ var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	22, // 27: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
 	22, // 28: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
 	24, // 29: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
-	27, // 30: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
+	28, // 30: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
 	23, // 31: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
-	25, // 32: leasekeeper.v1.OpResult.transaction:type_name -> leasekeeper.v1.TransactionResult
-	26, // 33: leasekeeper.v1.TransactionResult.parts:type_name -> leasekeeper.v1.PartResult
-	23, // 34: leasekeeper.v1.PartResult.result:type_name -> leasekeeper.v1.BatchResult
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	26, // 32: leasekeeper.v1.OpResult.transaction:type_name -> leasekeeper.v1.TransactionResult
+	25, // 33: leasekeeper.v1.OpResult.pending_puts:type_name -> leasekeeper.v1.PendingPuts
+	27, // 34: leasekeeper.v1.TransactionResult.parts:type_name -> leasekeeper.v1.PartResult
+	23, // 35: leasekeeper.v1.PartResult.result:type_name -> leasekeeper.v1.BatchResult
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_batch_proto_init() }
@@ -2658,7 +2730,7 @@ func file_leasekeeper_v1_batch_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_batch_proto_rawDesc), len(file_leasekeeper_v1_batch_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -194,6 +194,14 @@ func Scan(span Span, opts ScanOptions) Op {
 	}}}}
 }
 
+// ScanWithPendingPuts is Scan for a batch that overtakes and only reads. Its result's PendingPuts says which of the
+// keys an unfinished transaction may yet put. That is nil if a node of release 0.3 or earlier has answered.
+func ScanWithPendingPuts(span Span, opts ScanOptions) Op {
+	op := Scan(span, opts)
+	op.p.GetScan().PendingPuts = true
+	return op
+}
+
 // Add adds delta to the decimal integer at key, which is 0 if missing. Its
 // result's Number is the sum. A sum outside the bounds undoes the whole batch
 // with ErrOutOfBounds.

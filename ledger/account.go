@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -133,12 +132,7 @@ func (l *Ledger) Account(ctx context.Context, m Merchant) (Account, error) {
 	if err := m.check(); err != nil {
 		return Account{}, err
 	}
-	account, err := l.accountAfterExpiry(ctx, m)
-	if cannotWrite(err) {
-		// A capture that voted in time may still be under way. A read that does not overtake waits for it.
-		return (&Ledger{kv: cmp.Or[client.Requester](l.transactor, l.kv), now: l.now}).accountWithoutWriting(ctx, m)
-	}
-	return account, err
+	return l.accountAfterExpiry(ctx, m)
 }
 
 func (m Merchant) accountOf(h head, currency *client.OpResult) (Account, error) {
@@ -163,7 +157,7 @@ func (l *Ledger) changeAccount(ctx context.Context, m Merchant, change client.Ba
 	if err := m.check(); err != nil {
 		return Account{}, err
 	}
-	if err := l.releaseExpired(ctx, m); err != nil {
+	if _, err := l.releaseUncontested(ctx, m); err != nil {
 		return Account{}, err
 	}
 	k := m.keys()

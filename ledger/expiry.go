@@ -34,6 +34,11 @@ type expiredHolds struct {
 	rest client.Span
 	// storeTime is the store's clock at the first read, in Unix milliseconds.
 	storeTime int64
+	// capturing has the holds that were left out of the pages, because a capture that voted in time is unfinished.
+	// Such a hold is open until that capture's outcome is known, and a write that ends it waits for that.
+	capturing []storedHold
+	// blind means that a node of release 0.3 has answered, which does not report such captures.
+	blind bool
 }
 
 func (l *Ledger) expiredHolds(m Merchant) *expiredHolds {
@@ -45,7 +50,7 @@ func (e *expiredHolds) done() bool { return e.rest.Start >= e.rest.End }
 
 // ops returns the operations that read the next page.
 func (e *expiredHolds) ops() []client.Op {
-	return []client.Op{client.GetWithClock(e.m.keys().of(fundsKey)), client.Scan(e.rest, client.ScanOptions{MaxKeys: expiredPerRead})}
+	return []client.Op{client.GetWithClock(e.m.keys().of(fundsKey)), client.ScanWithPendingPuts(e.rest, client.ScanOptions{MaxKeys: expiredPerRead})}
 }
 
 // take reads the results of ops.
@@ -53,17 +58,23 @@ func (e *expiredHolds) take(results []*client.OpResult) (holds []storedHold, _ e
 	page := results[1]
 	e.storeTime = cmp.Or(e.storeTime, results[0].Number)
 	e.rest = client.Span{Start: cmp.Or(string(page.Resume), e.rest.End), End: e.m.keys().due(e.storeTime, "")}
-	for _, kv := range page.Kvs {
-		h, err := e.m.parseDue(kv)
-		if err != nil {
+	e.blind = e.blind || page.PendingPuts == nil
+	for i, kv := range page.Kvs {
+		switch h, err := e.m.parseDue(kv); {
+		case err != nil:
 			return nil, err
-		}
-		if h.expires < e.storeTime {
+		case h.expires >= e.storeTime:
+		case slices.Contains(page.PendingPuts.GetPositions(), uint32(i)):
+			e.capturing = append(e.capturing, h)
+		default:
 			holds = append(holds, h)
 		}
 	}
 	return holds, nil
 }
+
+// rewind goes back to the first page. It keeps storeTime, so holds that go on expiring cannot keep a call from ending.
+func (e *expiredHolds) rewind() { e.rest.Start, e.capturing = e.m.keys().of(dueHolds), nil }
 
 func (m Merchant) parseDue(kv *client.KeyValue) (storedHold, error) {
 	name := m.keys().nameIn(dueHolds, kv.Key)
@@ -81,23 +92,34 @@ func (m Merchant) parseDue(kv *client.KeyValue) (storedHold, error) {
 // It reads, and so misses a hold that has expired while its own write is still being replicated. A later write counts that
 // hold, and returns only once reads see it. So a call refuses for lack of money only if it has done this after a write of its own.
 func (l *Ledger) releaseExpired(ctx context.Context, m Merchant) error {
-	for expired := l.expiredHolds(m); !expired.done(); {
+	capturing, err := l.releaseUncontested(ctx, m)
+	if err != nil {
+		return err
+	}
+	return l.expire(ctx, m, capturing)
+}
+
+// releaseUncontested is releaseExpired for a call that will refuse nothing for good, and so need wait for no capture.
+// It returns the holds that it has therefore left.
+func (l *Ledger) releaseUncontested(ctx context.Context, m Merchant) (capturing []storedHold, _ error) {
+	expired := l.expiredHolds(m)
+	for !expired.done() {
 		found, err := l.kv.Do(ctx, client.Batch{Then: expired.ops()})
 		if err != nil {
-			return err
+			return nil, err
 		}
 		unread := *expired
 		holds, err := expired.take(found.Ops)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		if ended, err := l.expirePage(ctx, m, holds); err != nil {
-			return err
+			return nil, err
 		} else if !ended {
 			*expired = unread
 		}
 	}
-	return nil
+	return expired.capturing, nil
 }
 
 // expirePage is expire, unless the holds are many and another call is ending those of m already. It then waits for that
@@ -158,7 +180,7 @@ func (k keys) unexpired(h storedHold, now time.Time) client.Condition {
 	return k.hold(h.id, holdExpiresField).IsNow(client.Greater, time.Millisecond, now)
 }
 
-// accountAfterExpiry returns m's account once it has no hold that had expired when the call began.
+// accountAfterExpiry returns m's account once it has no hold that had expired when the call began, apart from those that are being captured.
 func (l *Ledger) accountAfterExpiry(ctx context.Context, m Merchant) (Account, error) {
 	const currency = 2
 	k, expired := m.keys(), l.expiredHolds(m)
@@ -175,25 +197,38 @@ func (l *Ledger) accountAfterExpiry(ctx context.Context, m Merchant) (Account, e
 		if h.openHolds == 0 || len(holds) == 0 && expired.done() {
 			return m.accountOf(h, found[currency])
 		}
-		if ended, err := l.expirePage(ctx, m, holds); err != nil {
+		if ended, err := l.expirePage(ctx, m, holds); cannotWrite(err) {
+			return l.accountWithoutWriting(ctx, expired)
+		} else if err != nil {
 			return Account{}, err
 		} else if !ended {
 			*expired = unread
 		}
 		if expired.done() {
-			expired.rest.Start = k.of(dueHolds)
+			expired.rewind()
 		}
 	}
 }
 
 // accountWithoutWriting is for a full disk, and a caller that may not write. It leaves out the holds
 // that expired more than clockAllowance ago, since a later one could open again.
-func (l *Ledger) accountWithoutWriting(ctx context.Context, m Merchant) (Account, error) {
-	k := m.keys()
+func (l *Ledger) accountWithoutWriting(ctx context.Context, expired *expiredHolds) (Account, error) {
+	account, err := l.subtractExpired(ctx, expired)
+	if err != nil || !expired.blind {
+		return account, err
+	}
+	// A capture that voted in time may still be under way. A read that does not overtake waits for it.
+	return (&Ledger{kv: cmp.Or[client.Requester](l.transactor, l.kv)}).subtractExpired(ctx, expired)
+}
+
+// subtractExpired goes by the storeTime of an earlier read, so every capture that matters has voted before it begins.
+func (l *Ledger) subtractExpired(ctx context.Context, expired *expiredHolds) (Account, error) {
+	m, k := expired.m, expired.m.keys()
 attempts:
 	for range postAttempts {
 		var freed, changesAtFirst int64
-		for expired, first := l.expiredHolds(m), true; ; first = false {
+		expired.rewind()
+		for first := true; ; first = false {
 			const currency, refused = 2, 3
 			h, found, err := l.readHead(ctx, m, append(expired.ops(), client.Get(k.of(currencyKey)), client.Get(k.of(refusedKey)))...)
 			if err != nil {

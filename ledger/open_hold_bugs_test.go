@@ -31,7 +31,9 @@ func TestAReadWaitsForNoMoreWritesAfterMoreExpiries(t *testing.T) {
 		return writes.Load()
 	}
 	var bug error
-	if few, many := writesAfter(1), writesAfter(4*expiredPerBatch); many > few {
+	if few, many := writesAfter(1), writesAfter(400); many > 4 {
+		t.Errorf("400 expiries took %d writes", many)
+	} else if many > few {
 		bug = fmt.Errorf("a read waited for %d writes after many expiries, and %d after one", many, few)
 	}
 	known.Failure(t, "read-after-many-expiries", bug)

@@ -109,10 +109,14 @@ func (l *Ledger) prepare(ctx context.Context, m Merchant, a *attempt) (*client.K
 	}
 	a.holding = a.hold != nil || l.holding.get(m)
 	// A hold that has expired must not cause a decline, or count towards the limit.
-	if a.hold != nil || a.holding && !a.tentative {
-		if err := l.releaseExpired(ctx, m); err != nil {
-			return nil, err
-		}
+	var err error
+	if a.holding && !a.tentative {
+		err = l.releaseExpired(ctx, m)
+	} else if a.hold != nil {
+		_, err = l.releaseUncontested(ctx, m)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return l.lookInArchive(ctx, m, a)
 }

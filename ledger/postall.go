@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -22,7 +23,7 @@ const (
 	// post goes in a batch of its own.
 	bytesPerBatch = 256 << 10
 	// batchesPerWave are in flight together, which is 600 posts for each round trip. The
-	// last has 500 conditions on the others and 205 of its own, of the 1,024 allowed.
+	// last has 500 conditions on the others and 206 of its own, of the 1,024 allowed.
 	batchesPerWave = 6
 )
 
@@ -115,6 +116,8 @@ type importer struct {
 	*history
 	// upgraded means that the call has brought the merchant to format 2.
 	upgraded bool
+	// short means that a batch has found too little available to be sure of its floors, so expired holds matter.
+	short bool
 	// touched means that the call has made a write, after which reads see every hold from before the call.
 	touched bool
 	// mayHavePosted means that a batch has used a new ID, or has an unknown outcome.
@@ -162,7 +165,7 @@ func (in *importer) postWave(ctx context.Context, posts []*openPost) error {
 	for _, p := range posts {
 		p.holding = holding
 	}
-	if holding && slices.ContainsFunc(posts, func(p *openPost) bool { return p.Floor != nil }) {
+	if holding && in.short && slices.ContainsFunc(posts, func(p *openPost) bool { return p.Floor != nil }) {
 		if err := in.releaseExpired(ctx); err != nil {
 			return err
 		}
@@ -171,12 +174,17 @@ func (in *importer) postWave(ctx context.Context, posts []*openPost) error {
 		posts  []*openPost
 		result client.Result
 		err    error
+		// ifAmple is the position of the condition from ample, or 0.
+		ifAmple int
 	}
 	var batches []*sent
 	var pending sync.WaitGroup
 	for done := 0; done < len(posts) && len(batches) < batchesPerWave; {
 		s := &sent{posts: firstBatch(posts[done:])}
 		b := manyBatch(m.keys(), in.revision, copied, checked, posts[:done], s.posts)
+		if enough, needed := ample(s.posts); needed && holding && !in.short {
+			s.ifAmple, b.If = len(b.If), append(b.If, enough)
+		}
 		pending.Add(1)
 		l.kv.Start(ctx, b, func(result client.Result, err error) {
 			s.result, s.err = result, err
@@ -205,6 +213,8 @@ func (in *importer) postWave(ctx context.Context, posts []*openPost) error {
 			err = s.err
 		case s.result.Succeeded:
 			err = l.settleBatch(ctx, m, s.posts, s.result.Ops)
+		case s.ifAmple > 0 && s.result.FailedCondition == s.ifAmple:
+			in.short = true
 		case checked > 0 && s.result.FailedCondition == manyIfStillChecked:
 			l.checked.set(m, 0)
 		default:
@@ -328,6 +338,21 @@ func manyBatch(k keys, revision, copied int64, checked checkpoint, earlier, post
 	b.Then[0], b.Then[thenWritten], b.Then[manyHead] = posts[timed].beforePosts(), k.written(head, posts[0].holding).Add(size), getHead
 	b.Then[manyPosts] = client.Nested(each)
 	return b
+}
+
+// ample returns a condition under which none of posts to a holding account breaks its floor, and whether one could.
+// It counts on no credit, since any may be a repeat.
+func ample(posts []*openPost) (_ client.Condition, needed bool) {
+	var tooLow int64 // The most that is too little for the posts after p.
+	for _, p := range slices.Backward(posts) {
+		if needed && p.Amount < 0 {
+			tooLow = min(tooLow, math.MaxInt64+p.Amount) - p.Amount
+		}
+		if own, possible := p.highestDeclined(); possible && (!needed || own > tooLow) {
+			tooLow, needed = own, true
+		}
+	}
+	return posts[0].funds(availableField).Is(client.Greater, tooLow), needed
 }
 
 // usedAnID reports whether a manyBatch has given any post its first answer.

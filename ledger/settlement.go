@@ -219,7 +219,7 @@ func (s *settlement) findAnswers(ctx context.Context, read bool) error {
 		}
 		if err == nil && brokeAFloor && g.Floor != nil && !g.mayDecline() {
 			// A transaction names only one leg that is short, so finding each in turn would use up the attempts.
-			return s.l.releaseExpired(ctx, g.m)
+			_, err = s.l.releaseUncontested(ctx, g.m)
 		}
 		return err
 	})

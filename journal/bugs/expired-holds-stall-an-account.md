@@ -23,13 +23,17 @@ The first read after 60,000 expiries took 8 s, with five nodes on three busy cor
 
 `TestADebitThatHasEnoughMoneyWaitsForNoExpiredHold` and `TestAReadOfAnAccountWithAnExpiredHoldWaitsForNoTransfer`.
 
-What is left is open as `read-after-many-expiries`. `TestAReadWaitsForNoMoreWritesAfterMoreExpiries` shows it by counting the read's writes.
+What is left is open as `read-after-many-expiries`. `TestAReadWaitsForNoMoreWritesAfterMoreExpiries` shows it by counting the read's writes, and fails outright if there is more than one for each hundred holds.
+
+| Way to answer sooner | Fault |
+|---|---|
+| End one page, and subtract the rest | A clock that steps back would open those holds again. That is a wrong answer in place of a slow one |
+| One write of the latest time shown, which captures test | Release 0.3's captures would not test it. It must also be lowered after a clock has been far ahead, and the read must still add up every expired hold |
+
+A read that times out keeps what it has recorded, so its repeat is shorter.
 
 ## Three more, found by a later independent test, by a model
 
 - **A transfer with ten payers whose holds had expired failed as overloaded.** The fix above caused that: each attempt freed only the leg that the store had named. Once any leg is short, every leg with a floor now ends its expired holds. `TestATransferFreesTheExpiredHoldsOfAllItsPayers` failed before this.
 - **A hundred callers each ended the same 20,000 holds**, which took 35 s and delayed the range's other accounts. Within a `Ledger`, one call now ends a large page while the others wait and then read again. `TestCallsThatMeetTheSameExpiredHoldsEndThemOnce` failed before this.
-- **A read that cannot write still waits for every open transfer**, if the account has an expired hold. That is open, with `read-waits-for-a-late-capture`. Both need the store to say whether a hold has an open capture without waiting for it. Giving up after a time was rejected, since a slow cluster would then show an expired hold as open.
-
-**An unfinished fix for the late capture** is [a patch](../attempts/pending-puts.patch). A scan reports the keys that an open transaction will put, so such a hold counts as open and only a call
-that needs its money waits. It also covers full disks and `PostAll`. The marked test passed with it once. One of its own tests fails, probably for its mock, and it has not run on real processes.
+- **A read that could not write waited for every open transfer**, if the account had an expired hold. The store now [reports open captures](a-read-waited-for-a-late-capture.md).

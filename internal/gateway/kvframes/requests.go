@@ -214,6 +214,8 @@ func (a *arena) decodeScan(scan *api.Scan, data []byte) {
 			scan.MaxBytes = uint32(f.number)
 		case 6:
 			scan.KeysOnly = f.number != 0
+		case 9:
+			scan.PendingPuts = f.number != 0
 		default:
 			a.failed = true
 		}

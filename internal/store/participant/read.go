@@ -12,13 +12,17 @@ import (
 // been seen in other groups, before the values that the read saw were written.
 func (l *Locks) Read(req *api.Request, shape batch.Shape, read func() (*api.Response, error)) (*api.Response, error) {
 	if l == nil {
-		return read()
+		resp, err := read()
+		reportPendingPuts(req, resp, nil)
+		return resp, err
 	}
+	var unseen []*txn.Record
 	r := reading{req: req, shape: shape, releases: l.releases.Load()}
 	if l.busy.Load() {
 		if conflict := l.beginRead(&r); conflict != nil {
 			return nil, conflict
 		}
+		unseen = l.unseenBy(&r)
 	}
 	resp, err := read()
 	// A resolution is counted before busy is cleared, so this order of loads misses none.
@@ -30,6 +34,7 @@ func (l *Locks) Read(req *api.Request, shape batch.Shape, read func() (*api.Resp
 	if r.place != nil {
 		l.leave(r.place)
 	}
+	reportPendingPuts(req, resp, unseen)
 	return resp, err
 }
 
