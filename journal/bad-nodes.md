@@ -14,7 +14,7 @@ its peers have said so for 2 s. The verdict thus needs no coordinator, and takes
 - **Only an outlier gives way.** If most of a region is late, the cause is shared, and moving leases would overload the nodes that are left. A peer reports a node only while
   at least half of that node's region is on time.
 - **The threshold is a half**, so that a hiccup of 500 ms every 1.5 s stays under it.
-- **It stays away longer each time**, from 15 s to 8 minutes. A throttled node looks healthy as soon as it has no leases, so its looks cannot decide its return.
+- **It stays away longer each time**, from 15 s to 8 minutes. A throttled node looks healthy as soon as it has no leases, so its looks cannot decide its return. The 8 minutes [have since become 32 s](bugs/mended-node-refused-leases.md).
 
 A crash loop doubles the wait for leases with each process that lasts under a minute. The wait stops at 32 s, since leases must be home within 60 s of a node's being healthy.
 

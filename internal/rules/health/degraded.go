@@ -13,9 +13,10 @@ const (
 	lateMemory = 2 * time.Second
 
 	// A node is degraded once most of its peers have found it late for degradedAfter. It stays
-	// so for minDegraded after they last did, and for twice as long each time that it relapses under leases.
+	// so for minDegraded after they last did, and for twice as long if it soon relapses under leases.
+	// It may have been mended meanwhile, so it waits no longer than a node that keeps crashing.
 	degradedAfter            = 2 * time.Second
-	minDegraded, maxDegraded = 15 * time.Second, 8 * time.Minute
+	minDegraded, maxDegraded = 15 * time.Second, maxCrashProbation
 )
 
 // Lateness is how one node sees a peer, for Outliers.

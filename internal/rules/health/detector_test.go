@@ -120,7 +120,7 @@ func TestDegradedNodeWaitsLongerEachTime(t *testing.T) {
 	if judge(true, degradedAfter-Tick) || judge(false, Tick) {
 		t.Error("a short accusation degrades it")
 	}
-	for _, wait := range []time.Duration{minDegraded, 2 * minDegraded, 4 * minDegraded} {
+	for _, wait := range []time.Duration{minDegraded, 2 * minDegraded, maxDegraded} {
 		if !judge(true, degradedAfter+Tick) || !judge(false, wait-Tick) || judge(false, Tick) {
 			t.Errorf("it is not degraded for exactly %v", wait)
 		}
@@ -212,4 +212,20 @@ func TestANodesOwnHiccupIsNotHeldAgainstItsPeers(t *testing.T) {
 	tick(400*ms, &near)
 	tick(QuickInterval, &near, &far)
 	expect("after the peer's hiccup", MinTimeout, Silence)
+}
+
+// The promise is 60 s. A large node needs some of them to be given its leases.
+func TestANodeThatHasOftenRelapsedTakesLeasesInTimeForThemToBeHome(t *testing.T) {
+	var d Degradation
+	now := start
+	for relapse := range 10 {
+		d.JudgeAtOnce(true, true, now)
+		healthy := now
+		for d.Degraded(now) {
+			now = now.Add(Tick)
+		}
+		if waited := now.Sub(healthy); waited > 40*time.Second {
+			t.Fatalf("after relapse %d it refuses leases for %v", relapse, waited)
+		}
+	}
 }
