@@ -19,7 +19,7 @@ move that a third replica happened to win.
 
 The finder's two scripts had stopped showing the bug before this fix, in four runs each, with gaps of at most 2.2 s. A target that hears
 no majority does not stand. One that hears a majority of nodes, of which one has no replica, still does. The finder also saw keepers
-on the two sides send leases back and forth, and that was not seen again or explained.
+on the two sides send leases back and forth, which was [traced later](lease-offered-for-ever.md).
 
 ## Cost
 

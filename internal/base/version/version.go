@@ -79,6 +79,8 @@ const (
 	RefillsRefuseIDs
 	// WritesInOrder logs every write of a Txn of etcd's in its order, where a feed of 0.3 expects each key once.
 	WritesInOrder
+	// DeclinedLeases lets a follower tell its leader that it could not take the lease over.
+	DeclinedLeases
 )
 
 var features = [...]struct {
@@ -104,6 +106,7 @@ var features = [...]struct {
 	ProvedRevocations:     {"proving a saved list of revocations", V4},
 	Redating:              {"dating a lease afresh", V4},
 	RefillsRefuseIDs:      {"refusing the request IDs of a recent backup", V4},
+	DeclinedLeases:        {"declining a lease", V4},
 	WritesInOrder:         {"logging writes in their order", V4},
 }
 

@@ -49,6 +49,8 @@ const (
 	// Fetch asks for what the sender's log lacks, while it has no leader. Supply is the answer.
 	Fetch
 	Supply
+	// Decline tells the leader of Term that the sender could not take over from it.
+	Decline
 )
 
 func (k Kind) hasSubject() bool { return k == Vote || k == Question || k == Answer }
@@ -120,7 +122,7 @@ func (m *Message) LeftTermsBelow() uint64 {
 	switch m.Kind {
 	case Resign:
 		return m.Term + 1
-	case PreVote, PreVoteReply, Absent, Gone, Doubt, Question, Answer, OutOfBand, Fetch, Supply:
+	case PreVote, PreVoteReply, Absent, Gone, Doubt, Question, Answer, OutOfBand, Fetch, Supply, Decline:
 		return 0 // A pre-vote or an answer names a term that the sender need not have reached.
 	default:
 		return m.Term
@@ -274,7 +276,7 @@ func (m *Message) Decode(r *wire.Reader) error {
 		}
 	}
 	// Raft skips its term checks for term 0.
-	if m.Kind < Append || m.Kind > Supply || m.From == 0 || m.From == m.To || m.Term == 0 || m.Wait < 0 || m.Wait > support.MaxLength {
+	if m.Kind < Append || m.Kind > Decline || m.From == 0 || m.From == m.To || m.Term == 0 || m.Wait < 0 || m.Wait > support.MaxLength {
 		r.Fail()
 	}
 	return r.Err()

@@ -17,7 +17,7 @@ import (
 func TestDecodeAdmitsOnlyAPeersMessages(t *testing.T) {
 	for name, m := range map[string]Message{
 		"no kind":                     {From: 1, To: 2, Term: 1},
-		"an unknown kind":             {Kind: Supply + 1, From: 1, To: 2, Term: 1},
+		"an unknown kind":             {Kind: Decline + 1, From: 1, To: 2, Term: 1},
 		"from nobody":                 {Kind: Vote, To: 2, Term: 1},
 		"from the receiver itself":    {Kind: VoteReply, From: 2, To: 2, Term: 1},
 		"term 0, which Raft believes": {Kind: Append, From: 1, To: 2},
@@ -34,7 +34,7 @@ func TestDecodeAdmitsOnlyAPeersMessages(t *testing.T) {
 // A new leader takes this as the last holder's word that it has stopped serving.
 func TestLeftTermsBelow(t *testing.T) {
 	want := map[Kind]uint64{Append: 5, AppendReply: 5, Ping: 5, PingReply: 5, Vote: 5, VoteReply: 5, TakeOver: 5, Resign: 6, Relay: 5}
-	for kind := Append; kind <= Supply; kind++ {
+	for kind := Append; kind <= Decline; kind++ {
 		if got := (&Message{Kind: kind, Term: 5}).LeftTermsBelow(); got != want[kind] {
 			t.Errorf("kind %d in term 5: got %d, want %d", kind, got, want[kind])
 		}
@@ -50,7 +50,7 @@ func FuzzMessage(f *testing.F) {
 			t.Fatalf("error %v (-encoded +decoded):\n%s", err, diff)
 		}
 	}
-	for kind := Append; kind <= Supply; kind++ {
+	for kind := Append; kind <= Decline; kind++ {
 		m := Message{Range: 7, Kind: kind, From: 1, To: 2, Term: 5, Priority: Priority(kind) % Announced, index: 10, logTerm: 4, commit: 9}
 		switch kind {
 		case Supply:

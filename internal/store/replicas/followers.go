@@ -205,6 +205,6 @@ func entriesInFlight(rate float64, trip time.Duration) uint64 {
 // MayTakeOver reports whether a lease sent to the follower would be served at once.
 func (r *Replica) MayTakeOver(id ranges.ReplicaID) bool {
 	s := r.Set
-	return s.Loop.Now.Mono >= r.Keeping.movesResumeAt && !s.Peers.Links.Find(r.Member(id).Node).Out.Congested() &&
+	return s.Loop.Now.Mono >= max(r.Keeping.movesResumeAt, r.LeaderState.declinedUntil[id]) && !s.Peers.Links.Find(r.Member(id).Node).Out.Congested() &&
 		slices.ContainsFunc(r.FollowerStates(), func(f consensus.Follower) bool { return f.Replica == id && r.CaughtUp(f) })
 }

@@ -57,6 +57,8 @@ type LeaderState struct {
 	// heirs are those that the next extension will name, and counted is the range's part in the node's load.
 	heirs   lease.Heirs
 	counted float64
+	// declinedUntil has the followers that are sent no lease for now.
+	declinedUntil map[ranges.ReplicaID]clock.Mono
 
 	Followers Followers
 }

@@ -175,8 +175,11 @@ func (r *Replica) Receive(m *consensus.Message, from *peer.Link) {
 		r.takeSupply(m)
 	case m.Kind == consensus.Absent:
 		r.noteAbsent(m.From)
-	case m.Kind == consensus.TakeOver && (!r.HearsQuorum() || r.Damaged()):
+	case m.Kind == consensus.TakeOver && !r.couldTakeOver():
 		// Its campaign would depose the holder to no purpose. The holder will call the move off.
+		r.Keeping.declineAt = s.Loop.Now.Mono
+	case m.Kind == consensus.Decline:
+		r.takeDecline(m)
 	case m.Kind == consensus.PreVote && !keeper.MayDepose(r.facts(), m.From, s.schedule.nodes, s.Loop.Now.Mono):
 		r.doubtLeader(m.From)
 		// A ping ends the campaign, so a leader that cannot serve must not send one.
@@ -185,6 +188,7 @@ func (r *Replica) Receive(m *consensus.Message, from *peer.Link) {
 		}
 	default:
 		r.step(m)
+		r.repeatDecline(m)
 	}
 }
 

@@ -55,6 +55,8 @@ type Keeping struct {
 	sentTo        ranges.ReplicaID
 	movesResumeAt clock.Mono
 	heldVote      *heldVote
+	// declineAt is when a follower that has refused a move next tells its leader so. It is zero once it could take over.
+	declineAt clock.Mono
 	// queued says which of the set's queues of refused replicas it is in.
 	queued [queueCount]bool
 	// load counts a holder's requests, and a follower's writes.
