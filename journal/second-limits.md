@@ -14,9 +14,14 @@ An audit by a model found marks that excused any failure of their test, and test
 | `uneven-with-few-replicas` | A gap of over 10% | 5 of 63 |
 | etcd's backlog | Over 8 writes, where 25 passed | 3 or 4 in 120 runs |
 | The snapshots' queue | 115, 45 and 40 ms for the three disks, where each had 125 | 112, 39 and 33 ms |
+| `hiccups-move-leases` | Over half of the leases for each hiccup | 24 to 34 leases in five hiccups, of 75 allowed |
+| The simulated ledger's client | A fourth refusal of a new ID, as in a router | |
+| `verify`'s restores to a moment | Any gap of over 1 s, unless a clock was wrong before the moment or within 15 s after it. A cut before the round is found by the ticks of earlier rounds | |
 | `hot_ranges_part` | Anything but one hot range on each of the region's nodes, where any move passed | |
 
 ## What did not work
+
+We first gave up the limit on the simulated client's new IDs, because `ledger_driver_clock_behind` seemed to hang with it. That script takes 7 s of CPU for each seed with or without the limit, and had been run on crowded cores.
 
 The backlog's first limit, twice the time with wide windows, cannot return. Goroutines interleave differently even on a simulated clock, and one run in 200 took 16 ms against 6.
 
@@ -26,4 +31,3 @@ The snapshots' first limit of 100 ms cannot return for the slowest disk while 2 
 
 - [One patch](attempts/twins-for-default-settings.patch) runs four fault tests of trusted disks with the default settings too, starts an old machine while its node is dead, and checks `recover`'s exit code.
   It has had seven runs of the twenty that we require. The twin for a blank pulse failed all seven, probably because it expects a log line that the default does not give. The others passed.
-- [Another](attempts/few-new-ids-in-the-simulation.patch) lets the simulated client replace a refused ID only three times, as a router does. With it, `ledger_driver_clock_behind` did not end. We have not found why.

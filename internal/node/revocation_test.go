@@ -74,8 +74,11 @@ func TestARevocationClosesConnectionsAndReachesEveryNodeForGood(t *testing.T) {
 	s.nodes[4].start()
 	metrics := "https://" + s.nodes[4].cfg.HTTP + "/metrics"
 	eventually(t, func() error { return mentions(page(other.Dialing(), metrics), "has yet to hear") })
-	if got := page(leaked.Dialing(), metrics); strings.HasPrefix(got, "200") || strings.Contains(got, "has yet to hear") {
-		t.Error("a node that started alone took the revoked certificate")
+	machine := value(certs.LoadCaller(s.nodes[3].cfg.Certs, certs.Admin))
+	eventually(t, func() error { return mentions(page(machine.Dialing(), metrics), "leasekeeper_replicas") })
+	// The handshake fails, so no status comes back. A node that had forgotten would answer as it does to the other.
+	if got := page(leaked.Dialing(), metrics); !strings.HasPrefix(got, fmt.Sprintf("Get %q", metrics)) {
+		t.Errorf("a node that started alone answered the revoked certificate: %.200s", got)
 	}
 }
 

@@ -15,14 +15,19 @@ import (
 
 func TestHiccupsOfHalfASecondCostABusyNodeNoLease(t *testing.T) {
 	t.Parallel()
-	c := newClusterOf(t, 5, 30)
+	const userRanges = 30
+	c := newClusterOf(t, 5, userRanges)
 	defer c.lightLoad(t)()
 	c.hold(t, 2*time.Second)
 	before := c.leaseChanges(t)
-	must(drill.Hiccup(c.ctx, c.Lab, lab.Isolate, 6*time.Second, rand.New(rand.NewPCG(1, 0))))(t)
+	victims := must(drill.Hiccup(c.ctx, c.Lab, lab.Isolate, 6*time.Second, rand.New(rand.NewPCG(1, 0))))(t)
 	var err error
 	if lost := c.leaseChanges(t).lost() - before.lost(); lost > 0 {
 		err = fmt.Errorf("%d leases were lost", lost)
+		// A hiccup may cost its own node's leases, and no node has half of them.
+		if limit := len(victims) * userRanges / 2; lost > limit {
+			t.Errorf("%v in %d hiccups, and even the known issue allows only %d", err, len(victims), limit)
+		}
 	}
 	known.Failure(t, "hiccups-move-leases", err)
 }

@@ -252,6 +252,46 @@ func TestRangesWithNoCopyAtAllStartEmptyOnlyOnRequest(t *testing.T) {
 	c.awaitCheck(t)
 }
 
+// An ID that is dated ahead is still current after the recovery, so only the backup can show that it was used.
+func TestAWriteIsNotRepeatedInARangeThatStartedEmptyAndWasRefilled(t *testing.T) {
+	t.Parallel()
+	c := newEstate(t, 12, identityRanges)
+	key := slices.Min(c.writeEverywhere(t, "0").keys())
+	add := func(id *api.RequestID, through lab.NodeID) (resp *api.Response) {
+		t.Helper()
+		kv := api.NewKVClient(dialNode(t, c.Nodes[through-1]))
+		c.within(t, time.Minute, func(ctx context.Context) (err error) {
+			resp, err = kv.Do(ctx, addUnder(id, key, 5))
+			if resp.GetResult() == nil && resp.GetError().GetCode() != api.Code_CODE_ID_TOO_OLD {
+				return fmt.Errorf("the write got %v: %w", resp, err)
+			}
+			return nil
+		})
+		return resp
+	}
+	ids := []*api.RequestID{idFrom(time.Now()), idFrom(time.Now().Add(5 * time.Minute))}
+	for _, id := range ids {
+		add(id, 1)
+	}
+	saved := filepath.Join(t.TempDir(), "backup")
+	must(c.runCLI("backup", saved))(t)
+	c.letFollowersHear(t)
+
+	lost := c.machines(t, false)[0]
+	c.killAll(t, lost...)
+	c.confirmRecovery(t, "--lost", c.lostIDs(t, lost...), "--create-empty")
+	c.within(t, time.Minute, func(context.Context) error {
+		_, err := c.runCLI("lost", "restore", saved, "--confirm")
+		return err
+	})
+	for _, id := range ids {
+		resp := add(id, c.IDs(lost...)[0])
+		if got := strings.TrimSpace(must(c.runCLI("get", key))(t)); got != "10" {
+			t.Fatalf("two writes of 5 made %s, after a repeat got %v", got, resp)
+		}
+	}
+}
+
 // awaitOnlyLostKeys waits until lost keys are the one reason why the check fails.
 func (c estate) awaitOnlyLostKeys(t *testing.T) {
 	t.Helper()

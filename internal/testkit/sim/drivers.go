@@ -132,9 +132,9 @@ func (r *routed) hear(attempt int, resp *api.Response) {
 		r.retry(attempt, ranges.NodeID(resp.Error.Holder))
 	case api.Code_CODE_WRONG_RANGE, api.Code_CODE_UNAVAILABLE, api.Code_CODE_OVERLOADED, api.Code_CODE_OUTCOME_UNKNOWN:
 		r.after(r.between(0, 40*time.Millisecond), func() { r.retry(attempt, 0) })
-	case api.Code_CODE_INVALID, api.Code_CODE_DISK_FULL:
+	case api.Code_CODE_INVALID, api.Code_CODE_ID_TOO_OLD, api.Code_CODE_DISK_FULL:
 		if r.unanswered > 0 {
-			resp.Error.Code = api.Code_CODE_OUTCOME_UNKNOWN // These two speak only for their own attempt.
+			resp.Error.Code, resp.Error.IdUnixMilli = api.Code_CODE_OUTCOME_UNKNOWN, 0 // These speak only for their own attempt.
 		}
 		r.finish(resp)
 	default:

@@ -73,18 +73,19 @@ func (c taskClient) Start(ctx context.Context, b client.Batch, done func(client.
 }
 
 // do stands in for a node's KV service. It gives each write an ID, and a new one to a transaction that was aborted.
-// Like a router, it also replaces an ID that a node refused as being from the future.
+// Like a router, it replaces an ID that a node refused for its time, by one of that node's time. It does so only a few times.
 func (l *ledgers) do(ctx context.Context, req *api.Request) (*api.Response, error) {
 	shape, err := batch.Check(req)
 	if err != nil {
 		return nil, err
 	}
+	const maxNewIDs = 3 // As in a router.
 	late := &api.Response{Error: &api.Error{Code: api.Code_CODE_UNAVAILABLE, Message: "the caller's time is up"}}
-	resp := late
+	resp, newIDs, skewMillis := late, 0, int64(0)
 	for began, deadline := l.now, l.now+l.timeLeft(ctx, ledgerbank.Timeout); l.now < deadline; {
 		if shape.Writes {
 			l.requests++
-			req.Id = &api.RequestID{UnixMilli: epoch.Add(l.now).UnixMilli(), Nonce: binary.BigEndian.AppendUint64([]byte("ledgers'"), l.requests)}
+			req.Id = &api.RequestID{UnixMilli: epoch.Add(l.now).UnixMilli() + skewMillis, Nonce: binary.BigEndian.AppendUint64([]byte("ledgers'"), l.requests)}
 		}
 		if t := batch.TransactionOf(req.Batch); t != nil {
 			t.WaitedMillis = uint32((l.now - began).Milliseconds())
@@ -95,9 +96,9 @@ func (l *ledgers) do(ctx context.Context, req *api.Request) (*api.Response, erro
 				resume()
 			})
 		})
-		if code := resp.Error.GetCode(); code == api.Code_CODE_INVALID && resp.Error.IdUnixMilli != 0 {
-			resp = late
-		} else if code != api.Code_CODE_ABORTED {
+		if usable := resp.Error.GetIdUnixMilli(); usable != 0 && newIDs < maxNewIDs {
+			resp, newIDs, skewMillis = late, newIDs+1, usable-epoch.Add(l.now).UnixMilli()
+		} else if resp.Error.GetCode() != api.Code_CODE_ABORTED {
 			break
 		}
 		l.Sleep(ctx, l.between(0, 100*time.Millisecond))

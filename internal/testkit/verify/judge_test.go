@@ -128,8 +128,8 @@ func TestEachPromiseCanBeBroken(t *testing.T) {
 		{"a restore", func(_ *testing.T, r *round) error { return r.judgeRestored(1, instant.ErrNeverExisted) }},
 		{"any moment", func(_ *testing.T, r *round) error {
 			moment := time.Now()
-			late := ticker{round: r, ticks: []tick{{sent: moment.Add(time.Minute)}}}
-			late.findCut([]bool{true}, moment)
+			late := ticker{round: r}
+			late.findCut([]tick{{sent: moment.Add(time.Minute)}}, []bool{true}, moment)
 			return nil
 		}},
 		{"crashes", func(_ *testing.T, r *round) error {

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -181,15 +182,21 @@ func (c *continuous) judgeMoment(ctx context.Context, t *ticker, moment time.Tim
 	defer kv.Close()
 
 	found := &c.tally.moments
-	present, err := t.read(ctx, kv)
-	if err != nil {
-		return err
+	// The cut may be before the round, and the ticks of an earlier one then show where it is.
+	var ticks []tick
+	var present []bool
+	for n := slices.Index(c.tickers, t); n >= 0 && !slices.Contains(present, true); n-- {
+		stored, err := c.tickers[n].read(ctx, kv)
+		if err != nil {
+			return err
+		}
+		ticks, present = slices.Concat(c.tickers[n].ticks, ticks), slices.Concat(stored, present)
 	}
-	asOf, right := t.findCut(present, moment)
+	asOf, right := t.findCut(ticks, present, moment)
 	if !right {
 		return nil
 	}
-	posts := make([]byte, t.postedBy(asOf))
+	posts := make([]byte, postedBy(ticks, asOf))
 	if _, err := c.posts.ReadAt(posts, 0); err != nil {
 		return err
 	}
@@ -204,18 +211,18 @@ func (c *continuous) judgeMoment(ctx context.Context, t *ticker, moment time.Tim
 }
 
 // findCut judges the ticks that a restore has. It returns a time before which all that was acknowledged must be there too.
-func (t *ticker) findCut(present []bool, moment time.Time) (asOf time.Time, right bool) {
+func (t *ticker) findCut(ticks []tick, present []bool, moment time.Time) (asOf time.Time, right bool) {
 	t.tally.moments.restores++
-	last, err := judgeTicks(t.ticks, present, moment, t.earliness())
+	last, err := judgeTicks(ticks, present, moment, t.earliness(moment))
 	switch {
 	case err != nil:
 		t.broke(&t.tally.moments.findings, "%v", err)
 		return asOf, false
-	case last < 0 && t.earliness() == clockSlack:
+	case t.earliness(moment) == clockSlack && (last < 0 || ticks[last].sent.Before(t.began)):
 		return moment.Add(-clockSlack), true
 	case last < 0:
-		// The cut is before the round, and no ticks show how long the logical clocks stood still then.
+		// The cut is before the run's first tick.
 		return t.log.began, true
 	}
-	return t.ticks[last].sent.Add(-clockSlack), true
+	return ticks[last].sent.Add(-clockSlack), true
 }

@@ -60,6 +60,7 @@ type tally struct {
 	merchants, leaseChanges, sightings      int
 	moved, declined, holds                  int
 	flips, strangers, restores              int
+	firstWrongClock                         time.Time
 }
 
 // add reports whether the violation is among the examples.
@@ -80,6 +81,9 @@ func (t *tally) count(kind Kind) {
 		t.kinds = map[Kind]int{}
 	}
 	t.kinds[kind]++
+	if (kind == "wrong-clock" || kind == mostClocksWrong) && t.firstWrongClock.IsZero() {
+		t.firstWrongClock = time.Now()
+	}
 }
 
 func (t *tally) searched(took time.Duration) {

@@ -90,8 +90,8 @@ func (t *ticker) read(ctx context.Context, kv *client.Client) ([]bool, error) {
 }
 
 // postedBy returns how long the list of acknowledged posts was at some time, or less.
-func (t *ticker) postedBy(at time.Time) (posted int64) {
-	for _, k := range t.ticks {
+func postedBy(ticks []tick, at time.Time) (posted int64) {
+	for _, k := range ticks {
 		if k.sent.Before(at) {
 			posted = max(posted, k.posted)
 		}
@@ -99,10 +99,10 @@ func (t *ticker) postedBy(at time.Time) (posted int64) {
 	return posted
 }
 
-// earliness is how long before its moment a restore's cut may be. Once a wrong
-// clock has set the logical ones ahead, they also stand still while the nodes are down.
-func (r *run) earliness() time.Duration {
-	if r.tally.kinds["wrong-clock"]+r.tally.kinds[mostClocksWrong] > 0 {
+// earliness is how long before its moment a restore's cut may be. A leap counts if it may have come before the next
+// mark. Once a wrong clock has set the logical ones ahead, they also stand still while the nodes are down.
+func (r *run) earliness(moment time.Time) time.Duration {
+	if first := r.tally.firstWrongClock; !first.IsZero() && first.Sub(moment) < leapSlack {
 		return leapSlack
 	}
 	return clockSlack

@@ -33,3 +33,14 @@ func TestARestoreToTheWrongMomentIsFound(t *testing.T) {
 		}
 	}
 }
+
+func TestAWrongClockExcusesNoRestoreOfLongBefore(t *testing.T) {
+	for ago, excused := range map[time.Duration]bool{time.Minute: false, 5 * time.Second: true, -time.Minute: true} {
+		k, moment := ticker{round: newRound(t)}, time.Now().Add(-ago)
+		k.tally.count(mostClocksWrong)
+		lacking := []tick{{sent: moment.Add(-3 * time.Second), acknowledged: moment.Add(-2 * time.Second)}}
+		if _, right := k.findCut(lacking, []bool{false}, moment); right != excused {
+			t.Errorf("%v before the wrong clock, a restore that lacks a write passes: %t", ago, right)
+		}
+	}
+}
