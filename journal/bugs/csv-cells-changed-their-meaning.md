@@ -30,3 +30,13 @@ The cost is that a foreign file with those five columns has its data unescaped, 
 
 Such a foreign file had its ID `'007` posted as `007`. No rule can tell it from a statement of 0.3 without `seq`, so a cell that would be an escape now refuses either file by its line. That also deleted the list of 0.3's escapes.
 Whoever imports an old statement must take its escapes out first. `TestWhatMayBeAnOldStatementsEscapeIsRefused` failed before, and replaces `TestAnOldStatementWithoutSeqLosesItsEscapes`.
+
+## Found by a third independent test, by a model
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| With a column named `"Fee, EUR"`, spaces around IDs and data were dropped | The space inside the quotes was taken for padding | Quoted names are left out of that test |
+| The ID `"C:\reports"`, with its quote marks, was stored with a carriage return | Quoted IDs were still unescaped in any file, so that one could keep a space | No ID is unescaped outside a statement. One that would be is refused |
+| A row in USD under `Transaction Currency`, or of type `D` or `DBIT`, was posted as a credit in EUR | Those words were not known | They are now. A column named `currency` still decides, since cards' statements have both |
+
+`TestNoNameOfAColumnAndNoEscapeChangesAnotherFilesPost` failed before. Words in other languages are still only named as ignored columns, or not noticed.

@@ -35,13 +35,12 @@ var ruinedID = regexp.MustCompile(`^(?:` + ruined + `)$`)
 func (h header) parseID(cell string) (string, error) {
 	switch {
 	case hasOuterSpace(cell) || strings.Contains(cell, "\r"):
-		return "", fmt.Errorf("the ID %.40q has a space at one end or a carriage return, which may not belong to it: remove that, or to keep it write the cell as \"%.140s\"",
-			cell, strings.ReplaceAll(textCell(cell), `"`, `""`))
+		return "", fmt.Errorf("the ID %.40q has a space at one end or a carriage return, which may not belong to it: remove that, or use 'ledger post' for an ID that is really so", cell)
 	case ruinedID.MatchString(cell):
 		return "", fmt.Errorf("the ID %.40q is what a spreadsheet or a database leaves of a value that it has rounded or lost: "+
 			"format the column as text and fill it in again, or use 'ledger post' for an ID that is really so", cell)
-	case !h.statement && strings.HasPrefix(cell, "'") && needsQuote(cell):
-		return "", fmt.Errorf("the apostrophe may or may not belong to the ID %.40q: remove it, or use 'ledger post' for an ID that has one", cell)
+	case !h.statement && fromTextCell(cell) != cell:
+		return "", fmt.Errorf("the apostrophe or the quote marks may or may not belong to the ID %.40q: remove them, or use 'ledger post' for an ID that has them", cell)
 	}
 	return fromTextCell(cell), nil
 }

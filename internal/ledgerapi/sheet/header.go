@@ -19,11 +19,19 @@ var (
 
 var currencyColumn = regexp.MustCompile(`^(?:currency|currency(?:\PL*(?:iso|code))+\PL*|iso\PL?currency(?:\PL?code)?|ccy)$`)
 
+// qualifiedCurrencyColumn counts only in a file with no currencyColumn. Beside one, it may be the currency that a card was charged in abroad.
+var qualifiedCurrencyColumn = regexp.MustCompile(`^(?:transaction|txn|entry|amount)\PL?(?:currency|ccy)(?:\PL?code)?$`)
+
 // typeColumn leaves out "card type", whose debit is a kind of card.
 var typeColumn = regexp.MustCompile(`^(?:(?:transaction|txn|entry)\PL?)?type$`)
 
+// debitType matches that column's words for a debit.
+var debitType = regexp.MustCompile(`^(?i:d|dr|db|dbt|dbit|debit|withdrawal)$`)
+
 // signColumn matches banks' names for a column that gives the sign of amounts which have none.
 var signColumn = regexp.MustCompile(`^(?:(?:debit|credit|dr|cr|d|c|cdt|dbt)(?:\PL|or)*){2}(?:ind|indicator|flag)?$|^(?:sign|direction)$`)
+
+var quotedName = regexp.MustCompile(`"[^"]*"`)
 
 // header is the line that names the columns.
 type header struct {
@@ -80,18 +88,22 @@ func newHeader(above []string, line string, separator rune, names []string) (hea
 		names = names[:len(names)-1]
 	}
 	h := header{line: len(above) + 1, separator: separator, width: width, names: names}
-	h.padded = slices.ContainsFunc(strings.Split(line, string(separator)), hasOuterSpace)
+	h.padded = slices.ContainsFunc(strings.Split(quotedName.ReplaceAllString(line, `""`), string(separator)), hasOuterSpace)
 	if h.statement = isStatement(names); h.statement && !slices.Contains(names, "kind") {
 		return header{}, fmt.Errorf("line %d: %w", h.line, errNoKinds)
 	}
 	h.mayBeOldStatement = !h.statement && hasStatementDetails(names)
+	currency := currencyColumn
+	if !slices.ContainsFunc(names, currency.MatchString) {
+		currency = qualifiedCurrencyColumn
+	}
 	for i, name := range names {
 		switch known := slices.Contains(requiredColumns, name) || slices.Contains(optionalColumns, name) || h.statement && name == "kind"; {
 		case known && slices.Index(names, name) != i:
 			return header{}, fmt.Errorf("line %d: two columns are named %s", h.line, name)
 		case signColumn.MatchString(name):
 			return header{}, fmt.Errorf("line %d: the column %.40q would be ignored, so debits could be posted as credits: give each debit a negative amount, and remove the column", h.line, name)
-		case currencyColumn.MatchString(name):
+		case currency.MatchString(name):
 			h.currencies = append(h.currencies, i)
 		case !known && name != "":
 			h.ignored = append(h.ignored, name)

@@ -140,7 +140,7 @@ func (h header) parse(cells []string) (row Row, sign kindSign, err error) {
 		return row, sign, err
 	}
 	for i, name := range h.names {
-		if kind := strings.TrimSpace(cells[i]); row.Amount > 0 && (strings.EqualFold(kind, "debit") || strings.EqualFold(kind, "dr")) && typeColumn.MatchString(name) {
+		if kind := strings.TrimSpace(cells[i]); row.Amount > 0 && debitType.MatchString(kind) && typeColumn.MatchString(name) {
 			return row, sign, fmt.Errorf("its type is %s, but its amount is a credit: give each debit a negative amount, or remove the column %s", kind, name)
 		}
 	}

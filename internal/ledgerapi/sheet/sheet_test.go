@@ -73,7 +73,7 @@ func TestABadRowIsNamed(t *testing.T) {
 		start + "east/1,\"open,1,\neast/1,b,1,":    "line 5: extraneous or missing",
 		start + "east/1,caf\xe9,1,":                "line 5 is not in the UTF-8",
 		start + "east/1,a,x,\neast/1,b,1,\n7,c,1,": "line 7:",
-		start + "east/1,'2027-001,1,":              "line 5: the apostrophe may or may not belong",
+		start + "east/1,'2027-001,1,":              "line 5: the apostrophe or the quote marks may or may not belong",
 		"account,date,time,id,amount,balance,currency,data,kind\neast/1,,,a,1,1,,,sale": `the kind "sale" is not`,
 		"account,id,amount,type\neast/1,a,-1,DEBIT\neast/1,b,1,DEBIT":                   "line 3: its type is DEBIT",
 		"account,id,amount,Currency,currency\n":                                         "two columns are named currency",
@@ -81,7 +81,7 @@ func TestABadRowIsNamed(t *testing.T) {
 		start + "east/1,#DIV/0!,1,":                                                     "line 5: the ID",
 		start + "east/1,1.23457e+17,1,":                                                 "line 5: the ID",
 		start + "east/1,1.23457E15,1,":                                                  "line 5: the ID",
-		start + "east/1,\"inv-7  \",1,":                                                 `write the cell as """inv-7  """`,
+		start + "east/1,\"inv-7  \",1,":                                                 "a space at one end",
 		start + "east/1, inv-7,1,":                                                      "line 5: the ID",
 		start + "east/1,1234567890123450,1,\neast/1,1234567890123450,1,":                "line 6: line 5 has the same account",
 		"account,id,amount,Debit/Credit\n":                                              "debits could be posted as credits",
@@ -209,6 +209,11 @@ func TestLongerNamesOfTheCurrencyAndTheTypeCount(t *testing.T) {
 	if got, err := readRows([]byte("account,id,amount,Currency (ISO)\neast/1,a,5,JPY")); err != nil || got.Rows[0].Currency != "JPY" {
 		t.Errorf("got %q, %v", describe(got), err)
 	}
+	for file, want := range map[string]string{"\neast/1,a,5,USD": "USD", ",currency\neast/1,a,5,USD,EUR": "EUR"} {
+		if got, err := readRows([]byte("account,id,amount,Transaction Currency" + file)); err != nil || got.Rows[0].Currency != want {
+			t.Errorf("%q gave %q, %v", file, describe(got), err)
+		}
+	}
 	if _, err := readRows([]byte("account,id,amount,Transaction Type\neast/1,a,5,Debit")); err == nil {
 		t.Error("a debit passed for a credit")
 	}
@@ -231,6 +236,20 @@ func TestOnlyAStatementsIDLosesAnApostrophe(t *testing.T) {
 	for _, id := range []string{"'007", "'=1", "''007", "'4111222233334444"} {
 		if got, err := readRows([]byte("account,id,amount\neast/1," + id + ",9")); err == nil || !strings.Contains(err.Error(), "apostrophe") {
 			t.Errorf("%s gave %s, %v", id, describe(got), err)
+		}
+	}
+}
+
+func TestNoNameOfAColumnAndNoEscapeChangesAnotherFilesPost(t *testing.T) {
+	for file, refusal := range map[string]string{
+		"account,id,amount,\"Fee, EUR\"\neast/1,a1 ,9,0":      "space at one end",
+		"account,id,amount\neast/1,\"\"\"C:\\reports\"\"\",9": "may or may not",
+		"account,id,amount\neast/1,\"\"\"a1 \"\"\",9":         "may or may not",
+		"account,id,amount,Type\neast/1,a,9,D":                "is a credit",
+		"account,id,amount,Type\neast/1,a,9,DBIT":             "is a credit",
+	} {
+		if got, err := readRows([]byte(file)); err == nil || !strings.Contains(err.Error(), refusal) {
+			t.Errorf("%q gave %s, %v", file, describe(got), err)
 		}
 	}
 }
