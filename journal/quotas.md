@@ -15,7 +15,7 @@ The alternatives below were weighed on paper, and not built.
 | What if there is no room? | Wait up to 10 s, and then name the limit | Refusing at once. That ends a whole stream, so a burst of large puts would break the Go client's connections |
 | When does a message count? | Whole, before it is read | In doubling pieces, as for unary calls. Streams that wait while they hold pieces would deadlock |
 | How is memory taken back? | Close the connection of a caller that has stalled while others wait | Ending its call. gRPC keeps what it has queued for a stream until the client reads it or the connection closes |
-| What has stalled? | Under 64 KiB in 3 s of shortage | A limit on age. Forty slow callers would cut each other off for ever |
+| What has stalled? | Under 64 KiB in 3 s, or [longer behind a full buffer](bugs/slow-readers-were-cut-off.md) | A limit on age. Forty slow callers would cut each other off for ever |
 
 ## Wrong guesses
 

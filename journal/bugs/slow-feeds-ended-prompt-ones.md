@@ -17,8 +17,30 @@
 
 With 120 paused consumers, the largest node still reaches only 1,061 MiB.
 
-**Cost.** A feed fetches responses of over 32 KiB from one source at a time, so it may catch up more slowly from far regions. A source that hangs just after it has announced one holds up the feed's other large responses until its call is given up, which can take 1 s and another for each 64 KiB. Neither was measured.
+**Cost.** A feed fetches responses of over 32 KiB from one source at a time, so it may catch up more slowly from far regions. That was not measured.
 
-**What remains** is `slow-feeds-fill-a-share`. Once one response for each slow feed fills the share, prompt feeds wait again, and can end. Sharing one copy of a change among feeds would raise that limit. Waiting without a limit would only hide the stall. Neither was built.
+**Test.** `TestSlowFeedsLeaveRoomForAPromptOne` in `internal/gateway/follow`. Its cluster first had no routes, so each feed made one call and the test passed without the turns. It now has two ranges.
 
-**Test.** `TestSlowFeedsLeaveRoomForAPromptOne` in `internal/gateway/follow`.
+## More slow feeds than the share has room for
+
+With 120 slow feeds the prompt ones still fell behind, as the table shows. A slow feed held three responses: one that gRPC was writing, one that was encoded and waiting behind it, and that one again as it was gathered.
+
+Now a feed claims room for a large response only once its stream has written the last. The next stays at its source meanwhile. A source that is short of memory drops what has not been asked for in 3 s at once, where it used to wait through 3 s of shortage, and reads it again later.
+So a slow feed holds one response, and nothing of the memory for gathering. Each row is one run of 50 s on five nodes and three cores:
+
+| Slow feeds | The prompt feeds' events before | After |
+|---|---|---|
+| 120, with windows of 4 MiB | 58 of 300 | 312 of 312 |
+| 180 | Not run | 308 of 308 |
+
+A caller may have 192 feeds and 192 MiB of unread changes, so with changes of 1 MB it cannot fill that share. With larger changes it can, and so can a hundred watches of them on one slow stream. Its feeds then wait, and end with the error that names the limit.
+That is the budget itself: gRPC takes a message only whole, and gives it back only when the connection closes. A second share for feeds that have proved prompt was dropped on paper, since a socket's buffers make every new feed look prompt.
+
+**Cost.** A feed no longer fetches one large response while it writes the one before, except as far as the socket's buffer goes. That was not measured.
+
+**Tests.** `TestAPromptFeedKeepsUpBesideAsManySlowOnesAsItsCallerMayHave` in `internal/gateway/feedserver`. `TestPausedFeedsShareABudget` has moved there too, so that it uses the node's own budget.
+
+## A source that hung kept the turn
+
+An independent test of the clients, by a model, paused a node just after it had announced a response. The whole feed was then silent for 9 to 13 s, healthy ranges included, because that call kept the turn until it was given up.
+A call whose response has not come in 1 s now keeps its room and loses its turn. `TestASourceThatHangsHoldsUpNoOtherForLong` waited 113 s without that.

@@ -12,4 +12,6 @@
 
 **Tests.** `TestStreamedRequestsAreChargedToo`, `TestAnUnfinishedFrameCountsAndGivesWay`, `TestACallerThatStallsInALargeRequestGivesWay` and `TestACallerThatReadsNoResultsGivesWay` in `internal/gateway/server`.
 
+A later test, by a model, saw slow uploads refused after 1.1 s with the name of the 128 MiB, where the manual said 10 s. They had met another limit, on the calls that may wait, which bounds what gRPC buffers for them. Its error and the manual now name it.
+
 **Open.** gRPC takes up to a stream's window of 4 MiB while the node is not reading that stream, and renews the connection's window at once. It has no hook by which to count those bytes. A smaller window would slow every far client, and a limit on streams for each connection would only take more connections. That is `unread-streams-fill-buffers`, which `TestAStreamThatIsNotBeingReadTakesNoMoreRequests` shows.

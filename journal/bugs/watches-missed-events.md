@@ -32,10 +32,13 @@ Later independent tests and readings, by a model, found these.
 | A watch from the header of a `Txn` that changed nothing skipped writes to a compared key | The header left out groups that were only compared, and a failed transaction reports only one group | The node reads each compared group's revision first. That adds a round of reads to a `Txn` across groups that has compares, which was not measured |
 | A watch across groups reported no progress | It had no one revision to report | It reports the least of its ranges' revisions, once a mark has passed their reads. Each report takes two small reads of each range |
 | A watch that wanted no deletes was cancelled by a large one | The filter was applied too late | It ignores deleted spans |
-| Each resumed watch of a range that was down delayed the client's next by 2 s | Each waited anew for the present revision | A stream's wait halves with each timeout, so any number take 4 s in all. The first 2 s remain, since a shorter wait would give a far range's watch an old header |
+| Each resumed watch of a range that was down delayed the client's next by 2 s | Each waited anew for the present revision | A stream's wait halves with each timeout, so any number take twice the first wait |
 | A watch of one quiet key died at its first reconnection | It looked in the history for a write that was older | A key that exists has had no event since its own revision, so one read shows all that the watch has missed |
 
 Their tests are `TestATxnThatChangesNothingHasARevisionThatSkipsNoEventOfAComparedKey`, `TestAWatchAcrossGroupsReportsProgress`, `TestALargeDeleteDoesNotCancelAWatchThatWantsNoDeletes`, `TestManyResumedWatchesOfARangeThatIsDownDelayTheNextLittle` and `TestAWatchOfOneKeyThatExistsResumesWithNoHistory`.
+
+The first wait was 2 s, and is now 0.5 s, which allows for a lookup, a redirect and a read across 150 ms. It cannot go, since etcd's answer has the present revision and Go's client asks for nothing more until it has that answer.
+The price is that a range which takes 0.5 to 2 s gives its watch the earlier header. No event depends on that. The tests are `TestAResumedWatchOfARangeThatIsDownDelaysNoOther` and `TestAResumedWatchOfAFarRangeGetsThePresentRevision`.
 
 ## What is open
 

@@ -93,33 +93,3 @@ func TestARangeAcrossTwoBusyRangesIsAnswered(t *testing.T) {
 	}
 	known.Failure(t, "list-across-busy-ranges", err)
 }
-
-func TestAResumedWatchOfARangeThatIsDownDelaysNoOther(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		r := quietRange{kept: time.Hour}
-		call := &watchCall{ctx: t.Context(), creates: []*pb.WatchCreateRequest{{Key: []byte("down"), StartRevision: 3}, {Key: []byte("a")}}}
-		timed := &timedCall{watchCall: call}
-		began := time.Now()
-		go func() { call.ended = watches{service: &service{backend: r}, follow: r.follow}.Watch(timed) }()
-		time.Sleep(3 * time.Second)
-		if synctest.Wait(); call.ended != nil || len(call.responses) != 2 {
-			t.Fatalf("the stream gave %v, and ended with %v", call.responses, call.ended)
-		}
-		var bug error
-		if wait := timed.sentAt.Sub(began); wait > time.Second {
-			bug = fmt.Errorf("the watch of a sound range waited %v", wait)
-		}
-		known.Failure(t, "resumed-watch-delays-the-next", bug)
-	})
-}
-
-// timedCall notes when its latest response was sent.
-type timedCall struct {
-	*watchCall
-	sentAt time.Time
-}
-
-func (c *timedCall) Send(resp *pb.WatchResponse) error {
-	c.sentAt = time.Now()
-	return c.watchCall.Send(resp)
-}

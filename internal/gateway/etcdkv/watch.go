@@ -24,7 +24,8 @@ const progressEvery = time.Minute
 const createTimeout = 15 * time.Second
 
 // resumeTimeout is how long a watch that names a revision waits to be answered with the present one.
-const resumeTimeout = 2 * time.Second
+// It allows for a lookup, a redirect and a read, each across 150 ms. Its stream's next watch waits as long.
+const resumeTimeout = 500 * time.Millisecond
 
 // timeouts counts a stream's resumed watches that have waited in vain, since the first of them.
 type timeouts struct {

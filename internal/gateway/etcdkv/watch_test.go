@@ -40,6 +40,12 @@ func (quietRange) Do(ctx context.Context, req *api.Request) (*api.Response, erro
 	case "down":
 		<-ctx.Done()
 		return &api.Response{Error: &api.Error{Code: api.Code_CODE_UNAVAILABLE}}, nil
+	case "far":
+		select {
+		case <-time.After(3 * 150 * time.Millisecond):
+		case <-ctx.Done():
+			return &api.Response{Error: &api.Error{Code: api.Code_CODE_UNAVAILABLE}}, nil
+		}
 	case "set":
 		found := &api.BatchResult{Results: []*api.OpResult{{Kvs: []*api.KeyValue{{Key: []byte("set"), CreateRevision: 2, ModRevision: 5, Version: 2}}}}}
 		return &api.Response{Result: found, Revision: lastRevision, Timestamp: int64(present)}, nil
@@ -231,10 +237,11 @@ func TestALargeDeleteDoesNotCancelAWatchThatWantsNoDeletes(t *testing.T) {
 func TestManyResumedWatchesOfARangeThatIsDownDelayTheNextLittle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		creates := slices.Repeat([]*pb.WatchCreateRequest{{Key: []byte("down"), StartRevision: 3}}, 50)
-		call := quietRange{kept: time.Hour}.watch(t.Context(), append(creates, &pb.WatchCreateRequest{Key: []byte("a")})...)
+		r, call := quietRange{kept: time.Hour}, &watchCall{ctx: t.Context(), creates: append(creates, &pb.WatchCreateRequest{Key: []byte("a")})}
+		go func() { call.ended = watches{service: &service{backend: r}, follow: r.follow}.Watch(call) }()
 		time.Sleep(time.Second)
 		if synctest.Wait(); len(call.responses) != len(creates)+1 {
-			t.Errorf("after 4 s, %d watches had been answered", len(call.responses))
+			t.Errorf("after 1 s, %d watches had been answered", len(call.responses))
 		}
 	})
 }
@@ -281,6 +288,43 @@ func TestARunningWatchWhoseKeysAreLostEndsAlone(t *testing.T) {
 		r.broken <- status.Error(codes.FailedPrecondition, "the keys are lost")
 		if call := r.watch(t.Context(), &pb.WatchCreateRequest{Key: []byte("a")}); call.ended != nil || call.responses[1].CompactRevision == 0 {
 			t.Errorf("the stream gave %v, and ended with %v", call.responses, call.ended)
+		}
+	})
+}
+
+func TestAResumedWatchOfARangeThatIsDownDelaysNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := quietRange{kept: time.Hour}
+		call := &watchCall{ctx: t.Context(), creates: []*pb.WatchCreateRequest{{Key: []byte("down"), StartRevision: 3}, {Key: []byte("a")}}}
+		timed := &timedCall{watchCall: call}
+		began := time.Now()
+		go func() { call.ended = watches{service: &service{backend: r}, follow: r.follow}.Watch(timed) }()
+		time.Sleep(3 * time.Second)
+		if synctest.Wait(); call.ended != nil || len(call.responses) != 2 {
+			t.Fatalf("the stream gave %v, and ended with %v", call.responses, call.ended)
+		}
+		if wait := timed.sentAt.Sub(began); wait > time.Second/2 {
+			t.Errorf("the watch of a sound range waited %v", wait)
+		}
+	})
+}
+
+// timedCall notes when its latest response was sent.
+type timedCall struct {
+	*watchCall
+	sentAt time.Time
+}
+
+func (c *timedCall) Send(resp *pb.WatchResponse) error {
+	c.sentAt = time.Now()
+	return c.watchCall.Send(resp)
+}
+
+func TestAResumedWatchOfAFarRangeGetsThePresentRevision(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		call := quietRange{kept: time.Hour}.watch(t.Context(), &pb.WatchCreateRequest{Key: []byte("far"), StartRevision: 3})
+		if got := call.responses[0]; got.Header.Revision != lastRevision {
+			t.Errorf("it was answered with %v", got)
 		}
 	})
 }

@@ -99,7 +99,13 @@ func (s *Server) checking(ctx context.Context, req *api.FeedRequest, deliver fun
 
 func (cfg Config) gather(ctx context.Context, caller quota.Caller, req *api.FeedRequest, deliver func(*api.FeedResponse) error) error {
 	cluster := cfg.Cluster
-	cluster.Reserve = func(ctx context.Context, bytes int) (func(), error) { return cfg.Budget.gather(ctx, caller, bytes) }
+	cluster.Reserve = func(ctx context.Context, bytes int) (func(), error) {
+		// A response that its consumer is not ready for stays at its source, which can read it again.
+		if err := quota.AwaitWritten(ctx); err != nil {
+			return nil, err
+		}
+		return cfg.Budget.gather(ctx, caller, bytes)
+	}
 	if wide, err := cfg.Budget.wide.Try(caller, 1); err == nil {
 		defer wide.Release()
 		cluster.BufferBytes = wideBuffer

@@ -45,6 +45,7 @@ type call struct {
 	addr        string
 	// window is how many bytes the node may send ahead of what has been delivered.
 	window int
+	turns  turns
 
 	mu     sync.Mutex
 	queue  []*api.PullRequest
@@ -54,7 +55,7 @@ type call struct {
 // startCall returns a call whose last event is an error, unless ctx ends first.
 func (f *follower) startCall(ctx context.Context, node ranges.NodeID) *call {
 	entry := f.detours.entry(node)
-	c := &call{node: node, entry: entry, addr: f.addrs[entry], window: min(max(f.BufferBytes/max(len(f.addrs), 1), minWindow), maxWindow), queued: make(chan struct{}, 1)}
+	c := &call{node: node, entry: entry, addr: f.addrs[entry], window: min(max(f.BufferBytes/max(len(f.addrs), 1), minWindow), maxWindow), turns: f.turns, queued: make(chan struct{}, 1)}
 	report := func(e event) (taken bool) {
 		select {
 		case f.events <- e:
@@ -96,9 +97,9 @@ func (c *call) run(ctx context.Context, cluster Cluster, report func(event) bool
 	}
 	sending.Go(func() { c.keepSending(ctx, stream) })
 
-	// release gives back the room for the response that comes next.
-	release := func() {}
-	defer func() { release() }()
+	// room is for the response that comes next.
+	room := noReservation
+	defer func() { room.release() }()
 	for consumed, first := 0, true; ; first = false {
 		resp, err := stream.Recv()
 		if err == nil && first {
@@ -111,15 +112,13 @@ func (c *call) run(ctx context.Context, cluster Cluster, report func(event) bool
 		switch {
 		case resp.NextBytes == 0:
 			consumed += resp.SizeVT()
-			if report(event{node: c.node, response: resp, release: release}) {
-				release = func() {}
+			if room.arrived(); report(event{node: c.node, response: resp, release: room.release}) {
+				room = noReservation
 			}
 		case resp.NextBytes > AnnouncedBytes && cluster.Reserve != nil:
-			reserved, err := cluster.Reserve(ctx, int(resp.NextBytes))
-			if err != nil {
+			if room, err = c.turns.reserve(ctx, cluster.Reserve, int(resp.NextBytes)); err != nil {
 				return cmp.Or[error](ctx.Err(), noRoomError{err})
 			}
-			release = reserved
 			c.send(new(api.PullRequest))
 		}
 		if consumed >= c.window/4 {

@@ -54,6 +54,7 @@ type follower struct {
 	addrs   map[ranges.NodeID]string
 	calls   map[ranges.NodeID]*call
 	detours detours
+	turns   turns
 	events  chan event
 	work    sync.WaitGroup
 	// served means that some node has answered, so the cluster has feeds.
@@ -76,14 +77,11 @@ func Run(ctx context.Context, cluster Cluster, req *api.FeedRequest, deliver fun
 	if err != nil {
 		return Status(err)
 	}
-	if cluster.Reserve != nil {
-		cluster.Reserve = cluster.Reserve.oneAtATime()
-	}
 	f := &follower{
 		Cluster: cluster, request: req, tracker: tracker, deliver: deliver,
 		began: time.Now(), keepaliveAt: clock.Mono(keepaliveEvery), giveUpAt: clock.Mono(roomTimeout),
-		detours: detours{failures: map[ranges.NodeID]int{}},
-		calls:   map[ranges.NodeID]*call{}, refusedBy: map[ranges.NodeID]bool{}, events: make(chan event), nodes: make(chan *api.LocateResponse),
+		detours: detours{failures: map[ranges.NodeID]int{}}, turns: make(turns, 1),
+		calls: map[ranges.NodeID]*call{}, refusedBy: map[ranges.NodeID]bool{}, events: make(chan event), nodes: make(chan *api.LocateResponse),
 	}
 	defer f.work.Wait()
 	ctx, cancel := context.WithCancel(ctx)

@@ -18,9 +18,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/routes"
 	"tallybrook.example/leasekeeper/internal/gateway/quota"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 const holder = 1
@@ -113,8 +114,6 @@ type largePull struct {
 	done      <-chan struct{}
 	value     []byte
 	announced bool
-	// given counts the bytes of all calls.
-	given *atomic.Int64
 }
 
 func (*largePull) Send(*api.PullRequest) error { return nil }
@@ -128,52 +127,30 @@ func (p *largePull) Recv() (*api.PullResponse, error) {
 	if p.announced = !p.announced; p.announced {
 		return &api.PullResponse{NextBytes: uint32(len(p.value))}, nil
 	}
-	p.given.Add(int64(len(p.value)))
 	return &api.PullResponse{Changes: []*api.PulledChange{{Change: &api.Change{Puts: []*api.KeyValue{{Value: p.value}}}}}}, nil
 }
 
+// twoRanges answers for a cluster whose two nodes each hold one range.
+func twoRanges(_ context.Context, req *api.LocateRequest) (*api.LocateResponse, error) {
+	table := routes.NewTable()
+	table.Merge(routes.PageOf(&ranges.Descriptor{Span: keys.Span{End: []byte("m")}, Generation: 1}, 1))
+	table.Merge(routes.PageOf(&ranges.Descriptor{Span: keys.Span{Start: []byte("m")}, Generation: 1}, 2))
+	return &api.LocateResponse{Routes: table.Encode(req.Key, req.End, 1<<10), Nodes: []*api.NodeAddress{{Id: 1, Addr: "a"}, {Id: 2, Addr: "b"}}}, nil
+}
+
 // largeChanges is a cluster of largePulls, whose feeds all have the same caller.
-func largeChanges(size int, memory *quota.Quota, given *atomic.Int64) Cluster {
+func largeChanges(size int, memory *quota.Quota) Cluster {
 	value := make([]byte, size)
 	return Cluster{
-		Locate: twoNodes,
+		Locate: twoRanges,
 		Pull: func(ctx context.Context, _ ranges.NodeID, _ string) (api.Feed_PullClient, error) {
-			return &largePull{done: ctx.Done(), value: value, given: given}, nil
+			return &largePull{done: ctx.Done(), value: value}, nil
 		},
 		Reserve: func(ctx context.Context, bytes int) (func(), error) {
 			claim, err := memory.Await(ctx, 1, bytes)
 			return claim.Release, err
 		},
 	}
-}
-
-func TestPausedFeedsShareABudget(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const feeds, budget = 120, 256 << 20
-		var running sync.WaitGroup
-		var given, refused atomic.Int64
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		memory := quota.New(budget, "memory")
-		cluster := largeChanges(7<<20, memory, &given)
-		for range feeds {
-			running.Go(func() {
-				err := Run(ctx, cluster, new(api.FeedRequest), func(*api.FeedResponse) error {
-					<-ctx.Done()
-					return ctx.Err()
-				})
-				if status.Code(err) == codes.ResourceExhausted {
-					refused.Add(1)
-				}
-			})
-		}
-		if running.Wait(); given.Load() > budget || refused.Load() == 0 {
-			t.Errorf("paused feeds took %d bytes of changes, and %d were refused", given.Load(), refused.Load())
-		}
-		if _, err := memory.Try(1, budget*3/4); err != nil {
-			t.Errorf("feeds that have ended still hold memory: %v", err)
-		}
-	})
 }
 
 // besideSlowFeeds runs a prompt feed after the slow ones, and returns an error unless it keeps up.
@@ -184,7 +161,7 @@ func besideSlowFeeds(t *testing.T, slowFeeds int) error {
 	defer running.Wait()
 	ctx, cancel := context.WithTimeout(t.Context(), lasts)
 	defer cancel()
-	cluster := largeChanges(size, quota.New(6*size*4/3, "memory"), new(atomic.Int64))
+	cluster := largeChanges(size, quota.New(6*size*4/3, "memory"))
 	consume := func(each time.Duration) (got int, err error) {
 		err = Run(ctx, cluster, new(api.FeedRequest), func(resp *api.FeedResponse) error {
 			got += len(resp.Changes)
@@ -211,8 +188,37 @@ func TestSlowFeedsLeaveRoomForAPromptOne(t *testing.T) {
 	})
 }
 
-func TestAPromptFeedOutlastsMoreSlowOnesThanThereIsRoomFor(t *testing.T) {
+// hungPull announces a change, and never sends it.
+type hungPull struct{ largePull }
+
+func (p *hungPull) Recv() (*api.PullResponse, error) {
+	if p.announced {
+		<-p.done
+	}
+	return p.largePull.Recv()
+}
+
+func TestASourceThatHangsHoldsUpNoOtherForLong(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		known.Failure(t, "slow-feeds-fill-a-share", besideSlowFeeds(t, 6))
+		cluster := largeChanges(7<<20, quota.New(1<<30, "memory"))
+		sound, calls := cluster.Pull, new(atomic.Int64)
+		cluster.Pull = func(ctx context.Context, node ranges.NodeID, addr string) (api.Feed_PullClient, error) {
+			stream, err := sound(ctx, node, addr)
+			if calls.Add(1) == 1 {
+				return &hungPull{*stream.(*largePull)}, err
+			}
+			time.Sleep(time.Millisecond)
+			return stream, err
+		}
+		began := time.Now()
+		err := Run(t.Context(), cluster, new(api.FeedRequest), func(resp *api.FeedResponse) error {
+			if len(resp.Changes) > 0 {
+				return errMarked
+			}
+			return nil
+		})
+		if waited := time.Since(began); !errors.Is(err, errMarked) || waited > 2*silence {
+			t.Errorf("the other source's change came after %v: %v", waited, err)
+		}
 	})
 }

@@ -7,20 +7,22 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// acknowledged returns how many bytes a socket's peer has taken, or false if the kernel does not say.
-func acknowledged(conn net.Conn) (bytes int64, known bool) {
-	socket, ok := conn.(syscall.Conn)
-	if !ok {
-		return 0, false
-	}
-	raw, err := socket.SyscallConn()
-	if err != nil {
-		return 0, false
-	}
-	err = raw.Control(func(fd uintptr) {
-		if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			bytes = int64(info.Bytes_acked)
+func socketOf(conn net.Conn) socket {
+	return func() (acked int64, full bool) {
+		tcp, ok := conn.(syscall.Conn)
+		if !ok {
+			return 0, false
 		}
-	})
-	return bytes, err == nil && bytes > 0
+		raw, err := tcp.SyscallConn()
+		if err != nil {
+			return 0, false
+		}
+		_ = raw.Control(func(fd uintptr) { // Nothing is known of a closed socket.
+			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+				// A full buffer drops segments now and then, which count as unacknowledged until they are sent again.
+				acked, full = int64(info.Bytes_acked), info.Notsent_bytes > 0 || info.Unacked > 0
+			}
+		})
+		return acked, full
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 )
 
 func TestALinkMovesAsItsPeerReadsThoughNoWriteHasReturned(t *testing.T) {
@@ -22,12 +23,19 @@ func TestALinkMovesAsItsPeerReadsThoughNoWriteHasReturned(t *testing.T) {
 	near, err := listener.Accept()
 	check(nil, err)
 	defer near.Close()
-	go func() { _, _ = near.Write(make([]byte, 16<<20)) }() // It ends with the connection.
+	go func() { _, _ = near.Write(make([]byte, 64<<20)) }() // It ends with the connection.
 	check(io.CopyN(io.Discard, far, progressBytes))
 	// This byte carries the acknowledgement.
 	check(far.Write([]byte{0}))
 	check(near.Read([]byte{0}))
-	if moved := sentOn(near, func() int64 { return 0 })(); moved < progressBytes {
+	if moved := outgoing(socketOf(near), func() int64 { return 0 }, nil).Moved(); moved < progressBytes {
 		t.Errorf("the peer has read %d bytes, and the link has moved %d", progressBytes, moved)
+	}
+	// The peer reads no more, so its buffer fills.
+	for _, full := socketOf(near)(); !full; _, full = socketOf(near)() {
+		time.Sleep(time.Millisecond)
+	}
+	if _, full := socketOf(far)(); full {
+		t.Error("a socket with nothing to send has filled its peer's buffer")
 	}
 }

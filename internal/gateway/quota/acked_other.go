@@ -4,5 +4,5 @@ package quota
 
 import "net"
 
-// acknowledged knows nothing except on Linux.
-func acknowledged(net.Conn) (bytes int64, known bool) { return 0, false }
+// socketOf knows nothing except on Linux.
+func socketOf(net.Conn) socket { return func() (int64, bool) { return 0, false } }

@@ -36,21 +36,10 @@ func WithFrames(ctx context.Context, conn *framed.Conn) context.Context {
 // LinksOf returns both directions of an incoming call's connection.
 func LinksOf(ctx context.Context) (in, out Link) {
 	if conn, ok := ctx.Value(framedKey{}).(*framed.Conn); ok {
-		return Link{conn.Received, conn.Close}, Link{sentOn(conn.NetConn(), conn.Drained), conn.Close}
+		return Link{Moved: conn.Received, Cut: conn.Close}, outgoing(socketOf(conn.NetConn()), conn.Drained, conn.Close)
 	}
 	if conn := pace.ConnOf(ctx); conn != nil {
-		return Link{conn.Received.Load, conn.Close}, Link{sentOn(conn.NetConn(), conn.Written.Load), conn.Close}
+		return Link{Moved: conn.Received.Load, Cut: conn.Close}, outgoing(socketOf(conn.NetConn()), conn.Written.Load, conn.Close)
 	}
 	return Link{}, Link{}
-}
-
-// sentOn prefers the kernel's count to written. A blocked write returns only once a third of the
-// socket's buffer is free, so by that a slow reader would seem to stall for seconds at a time.
-func sentOn(conn net.Conn, written func() int64) func() int64 {
-	return func() int64 {
-		if bytes, known := acknowledged(conn); known {
-			return bytes
-		}
-		return written()
-	}
 }

@@ -29,9 +29,9 @@ type Inbox struct {
 
 // NewInbox returns an empty Inbox.
 func NewInbox() *Inbox {
-	name := fmt.Sprintf("%d MiB for streamed requests", inboxBytes>>20)
-	bytes := New(inboxBytes, name)
-	return &Inbox{bytes: bytes, waiting: New(maxWaiting, name), laggards: Laggards{Short: bytes.Short}}
+	bytes := New(inboxBytes, fmt.Sprintf("%d MiB for streamed requests", inboxBytes>>20))
+	waiting := New(maxWaiting, fmt.Sprintf("%d streamed requests that wait for memory", maxWaiting))
+	return &Inbox{bytes: bytes, waiting: waiting, laggards: Laggards{Short: bytes.Short, Grace: StallTime}}
 }
 
 // Admit waits for room for a message of the call with the given context. Its error is a status.

@@ -3,6 +3,7 @@ package quota
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"google.golang.org/grpc"
 
@@ -18,7 +19,7 @@ type Outbox struct {
 
 // NewOutbox takes the quota for the responses. short reports a shortage of other memory that stalled streams hold.
 func NewOutbox(bytes *Quota, short func() bool) *Outbox {
-	return &Outbox{bytes: bytes, laggards: Laggards{Short: func() bool { return bytes.Short() || short() }}}
+	return &Outbox{bytes: bytes, laggards: Laggards{Short: func() bool { return bytes.Short() || short() }, Grace: StallTime}}
 }
 
 // ServerOption counts the responses of the streams with the given methods.
@@ -26,7 +27,8 @@ func (o *Outbox) ServerOption(methods ...string) grpc.ServerOption {
 	return grpc.ChainStreamInterceptor(func(srv any, stream grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler) error {
 		if slices.Contains(methods, info.FullMethod) {
 			_, link := LinksOf(stream.Context())
-			stream = &writer{ServerStream: stream, outbox: o, caller: CallerOf(stream.Context()), link: link}
+			ctx, unwritten := withBacklog(stream.Context())
+			stream = &writer{ServerStream: stream, ctx: ctx, outbox: o, caller: CallerOf(ctx), link: link, unwritten: unwritten}
 		}
 		return next(srv, stream)
 	})
@@ -34,10 +36,14 @@ func (o *Outbox) ServerOption(methods ...string) grpc.ServerOption {
 
 type writer struct {
 	grpc.ServerStream
-	outbox *Outbox
-	caller Caller
-	link   Link
+	ctx       context.Context
+	outbox    *Outbox
+	caller    Caller
+	link      Link
+	unwritten *backlog
 }
+
+func (w *writer) Context() context.Context { return w.ctx }
 
 func (w *writer) SendMsg(message any) error {
 	if tracked, ok := message.(*rpc.Tracked); ok {
@@ -54,9 +60,10 @@ func (w *writer) SendMsg(message any) error {
 	}
 	// gRPC leaves the messages of a closed connection to the collector, which may be minutes away.
 	// These functions must not refer to the stream, or it could never collect them.
-	cut := w.link.Cut
-	done := w.outbox.laggards.Await(Link{Moved: w.link.Moved, Cut: func() { cut(); claim.Release() }})
-	free := freeing(func() { done(); claim.Release() })
+	cut, unwritten := w.link.Cut, w.unwritten
+	done := w.outbox.laggards.Await(Link{Moved: w.link.Moved, Unseen: w.link.Unseen, Cut: func() { cut(); claim.Release() }})
+	unwritten.add(1)
+	free := freeing(sync.OnceFunc(func() { done(); claim.Release(); unwritten.add(-1) }))
 	if err = w.ServerStream.SendMsg(&rpc.Tracked{Message: message, Tracker: free}); err != nil {
 		free()
 	}

@@ -157,7 +157,7 @@ func TestACallerThatStallsInALargeRequestGivesWay(t *testing.T) {
 		stalled, other := api.NewKVClient(m.dial(3<<20)), api.NewKVClient(m.dial(1<<30))
 		go func() { _, _ = stalled.Do(t.Context(), putOf(4<<20)) }()
 		for _, refused := range []bool{true, false} {
-			time.Sleep(quota.StallTime + time.Second)
+			time.Sleep(quota.StallTime - time.Second)
 			if resp := must(other.Do(t.Context(), putOf(100<<10))); (resp.Error != nil) != refused {
 				t.Fatalf("another's large request got the error %v", resp.Error)
 			}
@@ -175,7 +175,7 @@ func TestACallerThatReadsNoResultsGivesWay(t *testing.T) {
 		frame := append([]byte{3}, must((&api.Requests{Requests: []*api.Request{{}}}).MarshalVT())...)
 		must(conn.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(frame))), frame...)))
 		for _, short := range []bool{true, false} {
-			if time.Sleep(quota.StallTime + time.Second); s.Admission().ShortOfRoomToRespond() != short {
+			if time.Sleep(quota.StallTime - time.Second); s.Admission().ShortOfRoomToRespond() != short {
 				t.Fatalf("long requests wait: %t, want %t", !short, short)
 			}
 			s.Admission().CountRefusal(admission.NoRoomForResponse)
