@@ -707,8 +707,10 @@ type PullResponse struct {
 	Latest int64 `protobuf:"varint,6,opt,name=latest,proto3" json:"latest,omitempty"`
 	// How many microseconds the node's logical clock is ahead of the cluster's time.
 	ClockLead int64 `protobuf:"varint,7,opt,name=clock_lead,json=clockLead,proto3" json:"clock_lead,omitempty"`
-	// If set, no other field is. The next response has this many bytes, so it may be slow to arrive.
-	NextBytes     uint32 `protobuf:"varint,8,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
+	// If set, no other field is but offered. The next response has this many bytes, so it may be slow to arrive.
+	NextBytes uint32 `protobuf:"varint,8,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
+	// The response waits until the node that called has room for it, and is then announced again.
+	Offered       bool `protobuf:"varint,9,opt,name=offered,proto3" json:"offered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -797,6 +799,13 @@ func (x *PullResponse) GetNextBytes() uint32 {
 		return x.NextBytes
 	}
 	return 0
+}
+
+func (x *PullResponse) GetOffered() bool {
+	if x != nil {
+		return x.Offered
+	}
+	return false
 }
 
 type PulledChange struct {
@@ -1029,7 +1038,7 @@ const file_leasekeeper_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
-	"\x06search\x18\x05 \x01(\bR\x06search\"\xae\x02\n" +
+	"\x06search\x18\x05 \x01(\bR\x06search\"\xc8\x02\n" +
 	"\fPullResponse\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x126\n" +
 	"\achanges\x18\x02 \x03(\v2\x1c.leasekeeper.v1.PulledChangeR\achanges\x127\n" +
@@ -1040,7 +1049,8 @@ const file_leasekeeper_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"clock_lead\x18\a \x01(\x03R\tclockLead\x12\x1d\n" +
 	"\n" +
-	"next_bytes\x18\b \x01(\rR\tnextBytes\"f\n" +
+	"next_bytes\x18\b \x01(\rR\tnextBytes\x12\x18\n" +
+	"\aoffered\x18\t \x01(\bR\aoffered\"f\n" +
 	"\fPulledChange\x12.\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.leasekeeper.v1.ChangeR\x06change\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +

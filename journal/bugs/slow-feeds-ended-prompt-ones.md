@@ -44,3 +44,6 @@ That is the budget itself: gRPC takes a message only whole, and gives it back on
 
 An independent test of the clients, by a model, paused a node just after it had announced a response. The whole feed was then silent for 9 to 13 s, healthy ranges included, because that call kept the turn until it was given up.
 A call whose response has not come in 1 s now keeps its room and loses its turn. `TestASourceThatHangsHoldsUpNoOtherForLong` waited 113 s without that.
+
+That brought the healthy ranges back in 1.0 s, but marks and the paused node's own keys still took 8.5 s. The call allowed the whole time for a slow link, though the announcement was old and nothing had been sent.
+So a response that waits to be asked for is now *offered*, and announced again when it leaves. An offer gets 1 s like any silence. `TestASourceThatHangsAfterAnOfferIsSoonReplaced` shows it.

@@ -65,7 +65,7 @@ func (b *Budget) gather(ctx context.Context, caller quota.Caller, bytes int) (re
 	return claim.Release, nil
 }
 
-// callerHeader names the caller for which a node pulls. Such a node also asks for each announced response.
+// callerHeader names the caller for which a node pulls. Such a node also asks for each offered response.
 const callerHeader = "leasekeeper-feed-for"
 
 func onBehalfOf(ctx context.Context, caller quota.Caller) context.Context {

@@ -39,7 +39,7 @@ type pull struct {
 	requests chan *api.PullRequest
 	// credit is how many more bytes the caller has room for. One response may take it below zero.
 	credit int64
-	// asks means that the caller is a node which asks for each announced response once it has room
+	// asks means that the caller is a node which asks for each offered response once it has room
 	// for it. unasked counts those that it has yet to ask for.
 	asks    bool
 	unasked int
@@ -188,15 +188,22 @@ func (p *pull) awaitRoom(ctx context.Context) (*quota.Claim, error) {
 	return read.Await(ctx, p.caller, maxResponse)
 }
 
-// announce precedes a response. If the caller has no credit for a large one and will ask for it, it waits for that.
+// announce precedes a response.
 func (p *pull) announce(ctx context.Context, size int) error {
 	if size <= follow.AnnouncedBytes {
 		return nil
 	}
-	err := p.stream.Send(&api.PullResponse{NextBytes: uint32(size)})
-	if !p.asks {
-		return err
+	if p.asks && p.credit < int64(size) {
+		if err := p.offer(ctx, size); err != nil {
+			return err
+		}
 	}
+	return p.stream.Send(&api.PullResponse{NextBytes: uint32(size)})
+}
+
+// offer waits until the caller asks for a large response, or gives credit for it.
+func (p *pull) offer(ctx context.Context, size int) error {
+	err := p.stream.Send(&api.PullResponse{NextBytes: uint32(size), Offered: true})
 	defer p.server.cfg.Budget.gatherers.Await(quota.Link{Moved: func() int64 { return 0 }, Cut: func() { p.stop(errUnasked) }})()
 	for p.unasked++; err == nil && p.unasked > 0 && p.credit < int64(size); {
 		err = p.wait(ctx, nil, nil)

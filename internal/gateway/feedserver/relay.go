@@ -53,7 +53,8 @@ func (s *Server) relay(caller api.Feed_PullServer, first *api.PullRequest, to st
 	}()
 	release := func() {}
 	defer func() { release() }()
-	for {
+	// An offer is followed by the announcement of the same response, which has its room already.
+	for offered := false; ; {
 		resp, err := target.Recv()
 		if err != nil {
 			return relayedStatus(to, err)
@@ -65,12 +66,17 @@ func (s *Server) relay(caller api.Feed_PullServer, first *api.PullRequest, to st
 		if err := caller.Send(resp); err != nil {
 			return err
 		}
-		if release(); resp.NextBytes > follow.AnnouncedBytes {
-			next, err := s.cfg.Budget.gather(ctx, who, int(resp.NextBytes))
-			if err != nil {
-				return err
+		if !offered {
+			release()
+			if resp.NextBytes > follow.AnnouncedBytes {
+				next, err := s.cfg.Budget.gather(ctx, who, int(resp.NextBytes))
+				if err != nil {
+					return err
+				}
+				release = next
 			}
-			release = next
+		}
+		if offered = resp.Offered; offered {
 			send(new(api.PullRequest))
 		}
 	}

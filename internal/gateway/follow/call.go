@@ -23,7 +23,7 @@ const (
 	AnnouncedBytes = 32 << 10
 )
 
-// IsAsking reports whether req is the empty request by which a node says that it has room for an announced response.
+// IsAsking reports whether req is the empty request by which a node says that it has room for an offered response.
 func IsAsking(req *api.PullRequest) bool { return req.SizeVT() == 0 }
 
 // noRoomError is a failure of Cluster.Reserve.
@@ -100,7 +100,7 @@ func (c *call) run(ctx context.Context, cluster Cluster, report func(event) bool
 	// room is for the response that comes next.
 	room := noReservation
 	defer func() { room.release() }()
-	for consumed, first := 0, true; ; first = false {
+	for consumed, first, offered := 0, true, false; ; first = false {
 		resp, err := stream.Recv()
 		if err == nil && first {
 			err = c.checkSender(stream)
@@ -115,17 +115,24 @@ func (c *call) run(ctx context.Context, cluster Cluster, report func(event) bool
 			if room.arrived(); report(event{node: c.node, response: resp, release: room.release}) {
 				room = noReservation
 			}
-		case resp.NextBytes > AnnouncedBytes && cluster.Reserve != nil:
+		case resp.NextBytes > AnnouncedBytes && cluster.Reserve != nil && !offered:
 			if room, err = c.turns.reserve(ctx, cluster.Reserve, int(resp.NextBytes)); err != nil {
 				return cmp.Or[error](ctx.Err(), noRoomError{err})
 			}
-			c.send(new(api.PullRequest))
+			if resp.Offered {
+				c.send(new(api.PullRequest))
+			}
 		}
 		if consumed >= c.window/4 {
 			c.send(&api.PullRequest{Credit: uint32(consumed)})
 			consumed = 0
 		}
-		watchdog.Reset(silence + time.Duration(resp.NextBytes)*time.Second/slowestLink)
+		// An offer may have waited long for its turn, so its node must show that it still works.
+		if offered = resp.Offered; offered {
+			watchdog.Reset(silence)
+		} else {
+			watchdog.Reset(silence + time.Duration(resp.NextBytes)*time.Second/slowestLink)
+		}
 	}
 }
 

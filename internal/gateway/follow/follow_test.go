@@ -210,15 +210,68 @@ func TestASourceThatHangsHoldsUpNoOtherForLong(t *testing.T) {
 			time.Sleep(time.Millisecond)
 			return stream, err
 		}
-		began := time.Now()
-		err := Run(t.Context(), cluster, new(api.FeedRequest), func(resp *api.FeedResponse) error {
-			if len(resp.Changes) > 0 {
-				return errMarked
-			}
-			return nil
-		})
-		if waited := time.Since(began); !errors.Is(err, errMarked) || waited > 2*silence {
-			t.Errorf("the other source's change came after %v: %v", waited, err)
+		if waited := untilAChange(t, cluster); waited > 2*silence {
+			t.Errorf("the other source's change came after %v", waited)
 		}
 	})
+}
+
+// offeringPull offers one large change, and sends it slowly once it is asked for, unless it has hung.
+type offeringPull struct {
+	largePull
+	hung  bool
+	asked chan struct{}
+	sent  int
+}
+
+func (p *offeringPull) Send(req *api.PullRequest) error {
+	if IsAsking(req) && !p.hung {
+		close(p.asked)
+	}
+	return nil
+}
+
+func (p *offeringPull) Recv() (*api.PullResponse, error) {
+	switch p.sent++; p.sent {
+	case 1:
+		return &api.PullResponse{NextBytes: uint32(len(p.value)), Offered: true}, nil
+	case 2:
+		select {
+		case <-p.asked:
+		case <-p.done:
+		}
+	case 3:
+		time.Sleep(5 * silence)
+	default:
+		<-p.done
+	}
+	return p.largePull.Recv()
+}
+
+func TestASourceThatHangsAfterAnOfferIsSoonReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// There is room for one response, so its announcement must not claim it again.
+		cluster := largeChanges(3<<20, quota.New(4<<20, "memory"))
+		cluster.Locate = twoNodes
+		cluster.Pull = func(ctx context.Context, node ranges.NodeID, _ string) (api.Feed_PullClient, error) {
+			return &offeringPull{largePull: largePull{done: ctx.Done(), value: make([]byte, 3<<20)}, hung: node == holder, asked: make(chan struct{})}, nil
+		}
+		if took := untilAChange(t, cluster); took != silence+5*silence {
+			t.Errorf("the other replica's change came after %v", took)
+		}
+	})
+}
+
+func untilAChange(t *testing.T, cluster Cluster) time.Duration {
+	began := time.Now()
+	err := Run(t.Context(), cluster, new(api.FeedRequest), func(resp *api.FeedResponse) error {
+		if len(resp.Changes) > 0 {
+			return errMarked
+		}
+		return nil
+	})
+	if !errors.Is(err, errMarked) {
+		t.Fatal(err)
+	}
+	return time.Since(began)
 }
