@@ -112,9 +112,10 @@ func (c *call) run(ctx context.Context, cluster Cluster, report func(event) bool
 		switch {
 		case resp.NextBytes == 0:
 			consumed += resp.SizeVT()
-			if room.arrived(); report(event{node: c.node, response: resp, release: room.release}) {
-				room = noReservation
+			if room.arrived(); !report(event{node: c.node, response: resp, release: room.release}) {
+				return ctx.Err()
 			}
+			room = noReservation
 		case resp.NextBytes > AnnouncedBytes && cluster.Reserve != nil && !offered:
 			if room, err = c.turns.reserve(ctx, cluster.Reserve, int(resp.NextBytes)); err != nil {
 				return cmp.Or[error](ctx.Err(), noRoomError{err})

@@ -15,10 +15,7 @@ type backlog struct {
 
 type backlogKey struct{}
 
-func withBacklog(ctx context.Context) (context.Context, *backlog) {
-	b := &backlog{changed: sync.NewCond(new(sync.Mutex))}
-	return context.WithValue(ctx, backlogKey{}, b), b
-}
+func newBacklog() *backlog { return &backlog{changed: sync.NewCond(new(sync.Mutex))} }
 
 func (b *backlog) add(responses int) {
 	b.changed.L.Lock()

@@ -27,8 +27,7 @@ func (o *Outbox) ServerOption(methods ...string) grpc.ServerOption {
 	return grpc.ChainStreamInterceptor(func(srv any, stream grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler) error {
 		if slices.Contains(methods, info.FullMethod) {
 			_, link := LinksOf(stream.Context())
-			ctx, unwritten := withBacklog(stream.Context())
-			stream = &writer{ServerStream: stream, ctx: ctx, outbox: o, caller: CallerOf(ctx), link: link, unwritten: unwritten}
+			stream = &writer{ServerStream: stream, outbox: o, caller: CallerOf(stream.Context()), link: link, unwritten: newBacklog()}
 		}
 		return next(srv, stream)
 	})
@@ -36,14 +35,16 @@ func (o *Outbox) ServerOption(methods ...string) grpc.ServerOption {
 
 type writer struct {
 	grpc.ServerStream
-	ctx       context.Context
 	outbox    *Outbox
 	caller    Caller
 	link      Link
 	unwritten *backlog
 }
 
-func (w *writer) Context() context.Context { return w.ctx }
+// Context is made anew each time, since the guard changes a stream's once it has seen the request.
+func (w *writer) Context() context.Context {
+	return context.WithValue(w.ServerStream.Context(), backlogKey{}, w.unwritten)
+}
 
 func (w *writer) SendMsg(message any) error {
 	if tracked, ok := message.(*rpc.Tracked); ok {
