@@ -250,7 +250,7 @@ func (v move) touch(ctx context.Context) (int64, error) {
 	result, err := v.kv.Do(ctx, client.Batch{Then: []client.Op{k.touchHead()}})
 	switch {
 	case errors.Is(err, client.ErrNotInteger):
-		return 0, v.m.damaged("%q does not hold the ledger's numbers", k.head())
+		return 0, v.m.notNumbers(string(k.head()))
 	case err != nil:
 		return 0, err
 	}

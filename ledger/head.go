@@ -77,9 +77,13 @@ func (m Merchant) parseNumbers(found *client.OpResult, numbers ...*int64) (onlyF
 		rest, ok = cutNumbers(rest, numbers[1:]...)
 	}
 	if !ok || len(rest) > 0 {
-		return false, m.damaged("%q does not hold the ledger's numbers", found.Kvs[0].Key)
+		return false, m.notNumbers(string(found.Kvs[0].Key))
 	}
 	return false, nil
+}
+
+func (m Merchant) notNumbers(key string) error {
+	return m.damaged("%q does not hold the ledger's numbers. If lost keys have been restored or released, reconcile the account", key)
 }
 
 // readHead returns m's head as format 2 has it, whichever format is stored, and the

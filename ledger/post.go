@@ -74,7 +74,7 @@ func (l *Ledger) firstAnswer(ctx context.Context, m Merchant, a *attempt) (recor
 		case errors.Is(err, client.ErrNotInteger) && !upgraded:
 			upgraded, err = true, l.upgrade(ctx, m)
 		case errors.Is(err, client.ErrNotInteger):
-			err = m.damaged("%q does not hold the ledger's numbers", a.head())
+			err = m.notNumbers(string(a.head()))
 		case errors.Is(err, client.ErrOverflow):
 			err = l.noteOverflow(ctx, m, a)
 		case err != nil:
@@ -88,7 +88,10 @@ func (l *Ledger) firstAnswer(ctx context.Context, m Merchant, a *attempt) (recor
 			}
 			a.tentative = false
 		case result.FailedCondition == ifIDUnused:
-			return result.Ops[elseID].Kvs[0], nil, nil
+			// The record in a suspended account may be of a lost entry.
+			if _, _, err = m.parseHead(result.Ops[elseHead]); err == nil {
+				return result.Ops[elseID].Kvs[0], nil, nil
+			}
 		default:
 			err = l.noteStale(m, a, result)
 		}

@@ -247,7 +247,7 @@ func (l *Ledger) settleArchived(ctx context.Context, m Merchant, posts []*openPo
 // upgrade follows a batch that found no head of format 2.
 func (in *importer) upgrade(ctx context.Context) error {
 	if in.upgraded {
-		return in.unlessRebuilt(ctx, in.m.damaged("%q does not hold the ledger's numbers", in.m.keys().head()))
+		return in.unlessRebuilt(ctx, in.m.notNumbers(string(in.m.keys().head())))
 	}
 	in.upgraded = true
 	return in.l.upgrade(ctx, in.m)

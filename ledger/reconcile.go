@@ -13,6 +13,7 @@ const pageKeys = 1000
 // balance, have the content that was posted, and each have an ID of their own that a
 // repeat would find, as has each declined post. If not, the error is a *DamageError.
 // Posts and archiving may go on meanwhile: the statement is of an instant during the call.
+// It ends the suspension of an account that adds up: see Suspend.
 func (l *Ledger) Reconcile(ctx context.Context, m Merchant) (Statement, error) {
 	return l.Audit(ctx, m, func(Entry) {})
 }
@@ -22,7 +23,16 @@ func (l *Ledger) Audit(ctx context.Context, m Merchant, visit func(Entry)) (Stat
 	if err := m.check(); err != nil {
 		return Statement{}, err
 	}
-	return l.audit(ctx, m, visit, l.checkIDs)
+	s, err := l.audit(ctx, m, visit, l.checkIDs)
+	if isDamage(err) {
+		// The first read has failed if the account is suspended, so visit has seen nothing.
+		if suspended, failure := l.liftSuspension(ctx, m); suspended && failure != nil {
+			return Statement{}, failure
+		} else if suspended {
+			return l.audit(ctx, m, visit, l.checkIDs)
+		}
+	}
+	return s, err
 }
 
 // idsCheck checks the IDs of the entries up to last, whose sum is given.

@@ -48,7 +48,7 @@ func (l *Ledger) checkIDs(ctx context.Context, m Merchant, last int64, entries r
 }
 
 // checkRecoveredIDs is checkIDs for an archive that may have records of a lost history. No post
-// believes those, so it is enough that each entry has its own.
+// believes those, so it is enough that each entry has its own, and that the group has no others.
 func (l *Ledger) checkRecoveredIDs(ctx context.Context, m Merchant, last int64, entries receipts) error {
 	if err := l.voidLostRecords(ctx, m); err != nil {
 		return err
@@ -56,7 +56,35 @@ func (l *Ledger) checkRecoveredIDs(ctx context.Context, m Merchant, last int64, 
 	if err := l.compareIDs(ctx, m, last, entries); !isDamage(err) {
 		return err
 	}
-	return l.checkRecords(ctx, m, last)
+	if err := l.checkRecords(ctx, m, last); err != nil {
+		return err
+	}
+	return l.checkLiveReceipts(ctx, m)
+}
+
+// checkLiveReceipts checks that each receipt in the group is that of its entry. A repeat believes any.
+func (l *Ledger) checkLiveReceipts(ctx context.Context, m Merchant) error {
+	k := m.keys()
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(purgeWrites)
+	for kv, err := range l.kv.All(ctx, k.ids(liveIDs, "", ""), client.ScanOptions{}) {
+		if err != nil {
+			return cmp.Or(checks.Wait(), err)
+		}
+		checks.Go(func() error {
+			id := k.nameIn(liveIDs, kv.Key)
+			r, err := m.parseIDRecord(id, kv.Value)
+			if err != nil || r.refusal != "" {
+				return err
+			}
+			e, err := l.entry(ctx, m, r.seq)
+			if err == nil && !r.isReceiptOf(id, e.Entry) {
+				err = m.damaged("ID %q has a receipt for entry %d, which is of another post", id, r.seq)
+			}
+			return err
+		})
+	}
+	return checks.Wait()
 }
 
 func isDamage(err error) bool { return errors.As(err, new(*DamageError)) }
@@ -133,6 +161,9 @@ func (l *Ledger) walkIDs(ctx context.Context, m Merchant, visit func(id string, 
 			id := k.nameIn(liveIDs, kv.Key)
 			if live[id], err = m.parseIDRecord(id, kv.Value); err != nil {
 				return err
+			}
+			if r := live[id]; r.seq > h.seq {
+				return m.damaged("ID %q has a receipt for entry %d, but there are %d entries", id, r.seq, h.seq)
 			}
 			visit(id, live[id])
 		}

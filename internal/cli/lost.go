@@ -11,6 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/ops/backup"
+	"tallybrook.example/leasekeeper/ledger"
 )
 
 const lossParallel = 16
@@ -130,7 +131,8 @@ func newLostReleaseCommand() *cobra.Command {
 		Short: "Give lost keys up, so that they read as absent and can be written",
 		Long: `Give lost keys up: all of them, or those that the flags choose. They then read as
 absent, so a ledger there shows a balance of 0 and takes old posts again. That
-cannot be undone, and 'lost restore' no longer fills them. No other key changes.
+cannot be undone, and 'lost restore' no longer fills them. No other key changes,
+but an account that keeps some of its keys is suspended unless it adds up.
 
 An account's prefix has no closing brace, so that it covers the archive too.
 Without --confirm it only shows what it would release.`,
@@ -149,15 +151,22 @@ Without --confirm it only shows what it would release.`,
 		if err != nil {
 			return err
 		}
+		var parted partedAccounts
 		if *confirm && len(lost) > 0 {
-			_, err := showCopying(cmd, "released", func(p *backup.Progress) (struct{}, error) {
-				return struct{}{}, backup.Release(cmd.Context(), spansOf(lost), opts, p)
+			parted = accountsPartedBy(keys.NewSet(spansOf(lost)...), flags.cluster)
+			err := parted.suspend(cmd, func(heads [][]byte) error {
+				return backup.ReleaseEdited(cmd.Context(), heads, ledger.SuspendedHead, opts)
 			})
+			if err == nil {
+				_, err = showCopying(cmd, "released", func(p *backup.Progress) (struct{}, error) {
+					return struct{}{}, backup.Release(cmd.Context(), spansOf(lost), opts, p)
+				})
+			}
 			if err != nil {
 				return fmt.Errorf("%w\nSome of the keys may have been released: repeat the command", err)
 			}
 		}
-		return printResult(cmd, struct {
+		err = printResult(cmd, struct {
 			Released bool       `json:"released"`
 			Lost     []lostSpan `json:"lost"`
 		}{*confirm && len(lost) > 0, lost}, func(w io.Writer) {
@@ -169,6 +178,7 @@ Without --confirm it only shows what it would release.`,
 				fmt.Fprintln(w, "Nothing was changed. To let those keys read as absent, so that a ledger there shows a balance of 0, add: --confirm")
 			}
 		})
+		return errors.Join(err, parted.reconcile(cmd))
 	}
 	return cmd
 }
@@ -190,6 +200,7 @@ func newLostRestoreCommand() *cobra.Command {
 		Long: `Put lost keys back as the backup at URL has them: all of them, or those that the
 flags choose. They never read as absent meanwhile, and no other key changes.
 Writes that they had after the backup are gone. It is safe to repeat.
+An account that had lost only some of its keys is suspended unless it adds up.
 
 Without --confirm it only checks the backup, and shows what it would restore.`,
 		Example: `  leasekeeper lost restore --addr 127.0.0.1:7001 /backups/sunday
@@ -228,18 +239,25 @@ Without --confirm it only checks the backup, and shows what it would restore.`,
 			left = left.Without(span)
 		}
 		result := refillResult{Restored: *confirm && known != nil, Backup: source.ID, Spans: append([]spanRow{}, newSpanRows(known.Spans()...)...), Left: newSpanRows(left.Spans()...)}
+		var parted partedAccounts
 		if result.Restored {
-			if !*mixed {
-				if err := refuseMixed(cmd, source, known, opts); err != nil {
-					return fmt.Errorf("nothing was changed. %w", err)
-				}
+			if *mixed {
+				parted = accountsPartedBy(known, flags.cluster)
+			} else if err := refuseMixed(cmd, source, known, opts); err != nil {
+				return fmt.Errorf("nothing was changed. %w", err)
 			}
-			result.Keys, err = showCopying(cmd, "restored", func(p *backup.Progress) (int64, error) { return source.Refill(cmd.Context(), known, opts, p) })
+			err = parted.suspend(cmd, func(heads [][]byte) error {
+				return source.RefillEdited(cmd.Context(), heads, ledger.SuspendedHead, opts)
+			})
+			if err == nil {
+				result.Keys, err = showCopying(cmd, "restored", func(p *backup.Progress) (int64, error) { return source.Refill(cmd.Context(), known, opts, p) })
+				result.Keys += int64(len(parted.lostHeads))
+			}
 			if err != nil {
 				return errors.Join(err, errors.New("the keys that have not been restored are still lost: repeat the command"))
 			}
 		}
-		return printResult(cmd, result, func(w io.Writer) { result.print(w, source.Manifest) })
+		return errors.Join(printResult(cmd, result, func(w io.Writer) { result.print(w, source.Manifest) }), parted.reconcile(cmd))
 	}
 	return cmd
 }
@@ -257,7 +275,7 @@ func refuseMixed(cmd *cobra.Command, source *backup.Verified, wanted *keys.Set, 
 		return err
 	}
 	return fmt.Errorf("%v has only part of a key group, whose other keys may be from a later moment than the backup's: "+
-		"add --mixed-moments to restore it all the same, and then reconcile that group", *span)
+		"add --mixed-moments to restore it all the same. If it is an account, that then takes no posts unless it adds up", *span)
 }
 
 func (r refillResult) print(w io.Writer, m *backup.Manifest) {

@@ -93,11 +93,14 @@ func servedMerchant(m ledger.Merchant) *api.Merchant {
 }
 
 func TestTheGapOfAPartialBackupStaysLostUntilItIsRestoredOrReleased(t *testing.T) {
-	ctx, whole, again := t.Context(), t.TempDir(), t.TempDir()
+	ctx, earlier, whole, again := t.Context(), t.TempDir(), t.TempDir(), t.TempDir()
 	// Each cluster has a subtest, at whose end it stops.
 	t.Run("the whole cluster", func(t *testing.T) {
 		c := startNodes(t, "east", "")
 		c.create("split east/\nsplit f\n")
+		c.postToThoseBehind(t, "first")
+		c.expect(0, "made backup", "backup", earlier)
+		c.postToThoseBehind(t, "second")
 		kv := c.dial()
 		for _, m := range shops {
 			must(ledger.New(kv).Post(ctx, m, ledger.Posting{ID: "first", Amount: 7}))(t)
@@ -124,6 +127,7 @@ func TestTheGapOfAPartialBackupStaysLostUntilItIsRestoredOrReleased(t *testing.T
 		c.expectLostOnEveryAPI(t, shops[2])
 		c.lost(0, `"released":true`, "release", "--prefix", "east/{00000003}", "--confirm", "--json")
 		must(ledger.New(c.dial()).Post(ctx, shops[2], ledger.Posting{ID: "later", Amount: 5}))(t)
+		c.expectNoEntryOverwritten(t, earlier, whole)
 		c.expect(0, "which the cluster had lost", "backup", again)
 	})
 
