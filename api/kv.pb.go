@@ -518,7 +518,12 @@ type Stamp struct {
 	// The caller's machine: the 64-bit FNV-1a hash of the bytes of /proc/sys/kernel/random/boot_id,
 	// or of the host's name if there is no such file. A caller on the node's own machine is frozen
 	// with it. So its stamp, or one with no machine, counts only if most of the range is there too.
-	Machine       uint64 `protobuf:"fixed64,3,opt,name=machine,proto3" json:"machine,omitempty"`
+	Machine uint64 `protobuf:"fixed64,3,opt,name=machine,proto3" json:"machine,omitempty"`
+	// The caller's wall clock at some moment after the read began, in nanoseconds since the Unix
+	// epoch. It needs no sample. If it is over 250 ms ahead of a node's, that node may have been
+	// frozen together with its neighbours, so it does not ask them for the time in the caller's place.
+	// Unless the sample counts, the read then waits to hear from a majority of its range.
+	WallNanos     int64 `protobuf:"fixed64,4,opt,name=wall_nanos,json=wallNanos,proto3" json:"wall_nanos,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -570,6 +575,13 @@ func (x *Stamp) GetElapsedNanos() int64 {
 func (x *Stamp) GetMachine() uint64 {
 	if x != nil {
 		return x.Machine
+	}
+	return 0
+}
+
+func (x *Stamp) GetWallNanos() int64 {
+	if x != nil {
+		return x.WallNanos
 	}
 	return 0
 }
@@ -1846,11 +1858,13 @@ const file_leasekeeper_v1_kv_proto_rawDesc = "" +
 	"\vClockSample\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x14\n" +
-	"\x05nanos\x18\x03 \x01(\x03R\x05nanos\"{\n" +
+	"\x05nanos\x18\x03 \x01(\x03R\x05nanos\"\x9a\x01\n" +
 	"\x05Stamp\x123\n" +
 	"\x06sample\x18\x01 \x01(\v2\x1b.leasekeeper.v1.ClockSampleR\x06sample\x12#\n" +
 	"\relapsed_nanos\x18\x02 \x01(\x03R\felapsedNanos\x12\x18\n" +
-	"\amachine\x18\x03 \x01(\x06R\amachine\"\xc1\x04\n" +
+	"\amachine\x18\x03 \x01(\x06R\amachine\x12\x1d\n" +
+	"\n" +
+	"wall_nanos\x18\x04 \x01(\x10R\twallNanos\"\xc1\x04\n" +
 	"\aRequest\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x05batch\x18\x02 \x01(\v2\x15.leasekeeper.v1.BatchR\x05batch\x12)\n" +

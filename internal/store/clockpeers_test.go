@@ -56,6 +56,24 @@ func TestStampSparesAReadTheClockPeer(t *testing.T) {
 	}
 }
 
+func TestACallerThatIsFarAheadWaitsForAMajority(t *testing.T) {
+	for ahead, waits := range map[time.Duration]bool{250 * time.Millisecond: false, 251 * time.Millisecond: true, time.Hour: true} {
+		c, holder := newCluster(t, voters(3)...)
+		c.advance(time.Second)
+		var answer *api.Response
+		holder.Server.Submit(&api.Request{
+			Stamp: &api.Stamp{WallNanos: int64(c.now.Wall.Add(ahead))},
+			Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Get{Get: &api.Get{Key: []byte("k")}}}}},
+		}, func(resp *api.Response) { answer = resp })
+		if c.advance(step); (answer == nil) != waits {
+			t.Errorf("%v ahead: once a peer has told the time, the answer is %v", ahead, answer)
+		}
+		if c.advance(5 * health.Tick); answer.GetResult() == nil {
+			t.Errorf("%v ahead: in the end the answer is %v", ahead, answer)
+		}
+	}
+}
+
 // withheldReplies returns a holder that hears no peer, and where the replies to its requests
 // for the time go instead.
 func withheldReplies(t *testing.T) (*cluster, *node, *[][]byte) {

@@ -310,6 +310,8 @@ func (a *arena) decodeStamp(stamp *api.Stamp, data []byte) {
 			stamp.ElapsedNanos = int64(f.number)
 		case 3 + fixed64:
 			stamp.Machine = f.number
+		case 4 + fixed64:
+			stamp.WallNanos = int64(f.number)
 		default:
 			a.failed = true
 		}

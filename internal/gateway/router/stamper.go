@@ -42,17 +42,25 @@ func (s *stamper) hear(sample *api.ClockSample) {
 // breakOff follows the end of a stream, whose sample will never come.
 func (s *stamper) breakOff() { s.askedAt = clock.Time{} }
 
-// stamp returns one for reads that began before now, or nil if no sample is left.
+// stamp returns one for reads that began before now. It has only the wall clock if no sample is left.
 func (s *stamper) stamp(now clock.Time, machine clock.Machine) *api.Stamp {
-	best := s.samples.Best(now)
-	if !best.Valid() {
-		return nil
-	}
 	both := new(struct {
 		stamp  api.Stamp
 		sample api.ClockSample
 	})
-	both.sample.NodeId, both.sample.Process, both.sample.Nanos = s.node, s.process, int64(best.Sampled)
-	both.stamp.Sample, both.stamp.ElapsedNanos, both.stamp.Machine = &both.sample, int64(best.Elapsed), uint64(machine)
+	both.stamp.WallNanos = int64(now.Wall)
+	if best := s.samples.Best(now); best.Valid() {
+		both.sample.NodeId, both.sample.Process, both.sample.Nanos = s.node, s.process, int64(best.Sampled)
+		both.stamp.Sample, both.stamp.ElapsedNanos, both.stamp.Machine = &both.sample, int64(best.Elapsed), uint64(machine)
+	}
 	return &both.stamp
+}
+
+// stampOnward returns the stamp to send with a read that came with the stamp given. That is this router's own,
+// unless the caller's clock suggests that this machine has been frozen. The holder must then see the same.
+func stampOnward(given, own *api.Stamp, now clock.Wall) *api.Stamp {
+	if stamp.SuggestsFreeze(clock.Wall(given.GetWallNanos()), now) {
+		return &api.Stamp{WallNanos: given.WallNanos}
+	}
+	return own
 }

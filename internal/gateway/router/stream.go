@@ -232,7 +232,7 @@ func (r *Router) drain(dest *destination) (requests []*api.Request, probe, sampl
 				a.req.WaitedMillis = uint32(min(waited.Milliseconds(), math.MaxUint32))
 			}
 			if !a.call.shape.Writes {
-				a.req.Stamp = stamp
+				a.req.Stamp = stampOnward(a.call.req.Stamp, stamp, now.Wall)
 			}
 			requests = append(requests, &a.req)
 		}

@@ -32,7 +32,16 @@ const (
 	ripe = 500 * time.Millisecond
 	// kept samples span nearly twice that.
 	kept = 12
+
+	// lag is how far a wall clock may be behind a caller's with no suspicion. A freeze that is
+	// shorter hardly leaves time for a successor to be elected, and then to acknowledge a write.
+	lag = 250 * time.Millisecond
 )
+
+// SuggestsFreeze reports whether a caller's wall clock is so far ahead of this machine's that this one
+// may have been frozen. Its neighbours may have been too, so none of their clocks may stand in for the
+// caller's. This can only make a read wait, and so no answer rests on the two clocks agreeing.
+func SuggestsFreeze(callers, own clock.Wall) bool { return callers > own.Add(lag) }
 
 // Stamp places an instant on a process's monotonic clock. The zero Stamp is no stamp.
 type Stamp struct {

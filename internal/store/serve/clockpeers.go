@@ -35,6 +35,9 @@ const (
 // Such a read has already run, and its response is held. The node asks a peer for the time,
 // and the reply, set against that peer's earlier frames, is a stamp made after the read
 // began. Neither node's loop takes part, so the cost is one round trip for each batch.
+//
+// The peer may have been frozen too. If the caller's wall clock suggests a freeze, the read therefore
+// also waits for a majority's promises in answer to heartbeats that followed it, which rests on no clock.
 type ClockPeers struct {
 	// Total counts the reads that have been held.
 	Total atomic.Uint64
@@ -71,6 +74,8 @@ type heldRead struct {
 	// after is the number of the last request that was sent before the read arrived.
 	after    uint64
 	deadline clock.Mono
+	// since is the zero Stamp, or one that leaves out every promise from before the read.
+	since stamp.Stamp
 }
 
 // Sample learns from a peer's header, which was written before it arrived.
@@ -101,16 +106,19 @@ func (w *ClockPeers) ask(now clock.Mono) peer.TimeRequest {
 
 // hold keeps a read's response until a peer's clock has cleared it.
 func (s *Server) hold(read finishedRead) {
-	w, now := &s.ClockPeers, s.loop.Clock.Now().Mono
-	h := heldRead{finishedRead: read, size: read.resp.SizeVT() + heldOverhead, deadline: now.Add(MaxPark)}
+	w, now := &s.ClockPeers, s.loop.Clock.Now()
+	h := heldRead{finishedRead: read, size: read.resp.SizeVT() + heldOverhead, deadline: now.Mono.Add(MaxPark)}
+	if stamp.SuggestsFreeze(clock.Wall(read.GetStamp().GetWallNanos()), now.Wall) {
+		h.since.Sampled = now.Mono
+	}
 	var request peer.TimeRequest
 	w.mu.Lock()
 	stopped, full := w.stopped, w.Bytes >= MaxHeldBytes && !read.System()
 	if !stopped && !full {
 		h.after, w.Bytes = w.asked, w.Bytes+h.size
 		w.held = append(w.held, h)
-		if w.replied == w.asked || now.Sub(w.askedAt) >= askGap {
-			request = w.ask(now)
+		if w.replied == w.asked || now.Mono.Sub(w.askedAt) >= askGap {
+			request = w.ask(now.Mono)
 		}
 	}
 	w.mu.Unlock()
@@ -151,7 +159,8 @@ func (s *Server) hearTime(from ranges.NodeID, reply *peer.TimeFrame) {
 	}
 	now := s.loop.Clock.Now()
 	s.keepDoubted(slices.DeleteFunc(reads, func(h heldRead) bool {
-		cleared := slices.ContainsFunc(stamps, func(by stamp.Stamp) bool { return h.shared.confirms(h.before, now, by) })
+		confirms := func(by stamp.Stamp) bool { return h.shared.confirms(h.before, now, by) }
+		cleared := slices.ContainsFunc(stamps, confirms) && confirms(h.since)
 		if cleared {
 			s.answerRead(&h.finishedRead)
 		}

@@ -125,12 +125,13 @@ func (p *process) sampleClock() {
 func (c *call) stampFor(node ranges.NodeID) *api.Stamp {
 	known := &c.nodes[node-1].sampled
 	best := known.samples.Best(c.trueTime())
-	if c.unstamped || c.op.verb.writes() || !best.Valid() {
+	if c.unstamped || c.op.verb.writes() {
 		return nil
 	}
-	return &api.Stamp{
-		Sample:       &api.ClockSample{NodeId: known.of.NodeId, Process: known.of.Process, Nanos: int64(best.Sampled)},
-		ElapsedNanos: int64(best.Elapsed),
-		Machine:      clientsMachine,
+	made := &api.Stamp{WallNanos: int64(c.trueTime().Wall)}
+	if best.Valid() {
+		made.Sample = &api.ClockSample{NodeId: known.of.NodeId, Process: known.of.Process, Nanos: int64(best.Sampled)}
+		made.ElapsedNanos, made.Machine = int64(best.Elapsed), clientsMachine
 	}
+	return made
 }

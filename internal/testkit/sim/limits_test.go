@@ -35,10 +35,21 @@ func TestALiveMajorityServesThoughOneOfItHasRebooted(t *testing.T) {
 	}
 }
 
+// frozenRegion ends with a write that a frozen region has missed.
+const frozenRegion = "cluster; name H holder east/{00}; put east/{00} 6; cut east <-> others; freeze-machine east; put east/{00} 7; "
+
+func TestAThawedRegionGivesNoStaleReadToACallerWithAClock(t *testing.T) {
+	t.Parallel()
+	for name, wait := range map[string]string{"shows the freeze": "", "has expired": "advance 6s; "} {
+		if got := words(t, frozenRegion+wait+"lift; get east/{00} at=H")[2]; got == "get: 6" {
+			t.Errorf("with a sample that %s, 7 was acknowledged, and then came %s", name, got)
+		}
+	}
+}
+
 func TestAThawedRegionGivesNoStaleRead(t *testing.T) {
 	t.Parallel()
-	const commands = "cluster; name H holder east/{00}; put east/{00} 6; cut east <-> others; freeze-machine east; put east/{00} 7; lift; "
-	const read = "get east/{00} at=H stamp=no"
+	const commands, read = frozenRegion + "lift; ", "get east/{00} at=H stamp=no"
 	if got := words(t, commands+"advance 500ms; "+read)[2]; got == "get: 6" {
 		t.Errorf("500 ms after the thaw, a read is still stale: %s", got)
 	}
