@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -356,39 +357,60 @@ func TestASavedCopyIsCompressed(t *testing.T) {
 	}
 }
 
-func TestALastWriteIsSavedThoughAnEarlierTrustedStartWasDatedAhead(t *testing.T) {
-	lossAfter := func(earlier ranges.ProcessID) error {
-		c, first := newSiteIn(t, api.Space_SPACE_USER, version.V3, false)
-		second, restored := c.around(first)[0], c.around(first)[1]
-		// Both disks go back, since a peer that had seen later writes would refuse the other.
-		rolledBack, secondRolledBack := c.image(restored), c.image(second)
-		for _, n := range c.nodes {
-			n.Lifecycle.HearOfTrust(earlier)
-		}
-		c.advance(5 * time.Second)
-		c.halt(second)
-		unflushed := c.image(first)
-		c.advance(2 * time.Second)
-		c.result(first.write("z", "last"))
-		c.halt(first)
-		restored.loop.TrustDisk, second.loop.TrustDisk = true, true
-		c.boot(second, secondRolledBack)
-		c.boot(restored, rolledBack)
-		c.advance(5 * time.Second)
-		c.result(c.holderAmong(second, restored).write("a", "second"))
-		c.halt(restored, second)
-		c.boot(first, c.withLogOf(first, unflushed))
-		c.advance(time.Second)
+// lossAfterTwoTrustedStarts restores and trusts the disks of a majority, which are from before an earlier trusted start
+// of the given date. The node with the last write is down meanwhile. It hears of their start only if that is relayed.
+func lossAfterTwoTrustedStarts(t *testing.T, earlier ranges.ProcessID, relayed bool) error {
+	c, first := newSiteIn(t, api.Space_SPACE_USER, version.V3, false)
+	second, restored := c.around(first)[0], c.around(first)[1]
+	// Both disks go back, since a peer that had seen later writes would refuse the other.
+	rolledBack, secondRolledBack := c.image(restored), c.image(second)
+	for _, n := range c.nodes {
+		n.Lifecycle.HearOfTrust(earlier)
+	}
+	c.advance(5 * time.Second)
+	c.halt(second)
+	unflushed := c.image(first)
+	c.advance(2 * time.Second)
+	c.result(first.write("z", "last"))
+	c.halt(first)
+	restored.loop.TrustDisk, second.loop.TrustDisk = true, true
+	c.boot(second, secondRolledBack)
+	c.boot(restored, rolledBack)
+	c.advance(5 * time.Second)
+	c.result(c.holderAmong(second, restored).write("a", "second"))
+	c.halt(restored, second)
+	c.boot(first, c.withLogOf(first, unflushed))
+	if c.advance(time.Second); relayed {
 		first.Lifecycle.HearOfTrust(second.Lifecycle.LatestTrust())
-		first.Lifecycle.Forget(withoutNode(second, first))
-		c.advance(time.Second)
-		if kept := first.keptValues("z"); !slices.Contains(kept, "last") {
-			return fmt.Errorf("the kept values are %v", kept)
+	}
+	first.Lifecycle.Forget(withoutNode(second, first))
+	c.advance(time.Second)
+	if kept := first.keptValues("z"); !slices.Contains(kept, "last") {
+		return fmt.Errorf("the kept values are %v", kept)
+	}
+	return first.lacksAlarm()
+}
+
+func TestALastWriteIsSavedThoughAnEarlierTrustedStartWasDatedAhead(t *testing.T) {
+	// The clocks read 1e18.
+	for name, earlier := range map[string]ranges.ProcessID{"with the right date": 1, "that was dated ahead": 2e18} {
+		if err := lossAfterTwoTrustedStarts(t, earlier, true); err != nil {
+			t.Errorf("after a start %s: %v", name, err)
 		}
-		return first.lacksAlarm()
 	}
-	if err := lossAfter(1); err != nil {
-		t.Errorf("after a start with the right date: %v", err)
+}
+
+func TestALastWriteIsSavedThoughWordOfATrustedStartIsLost(t *testing.T) {
+	// These processes' IDs are small, as if their clocks were far behind. Release 0.3 relays nothing.
+	known.Failure(t, "trusted-start-goes-unheard", errors.Join(lossAfterTwoTrustedStarts(t, 1<<40, true), lossAfterTwoTrustedStarts(t, 1, false)))
+}
+
+func TestTrustSettlesOnceTheClockHasPassedItsLatestStart(t *testing.T) {
+	c, n := newSiteIn(t, api.Space_SPACE_USER, version.V3, false)
+	n.Lifecycle.HearOfTrust(ranges.ProcessID(c.now.Wall.Add(10 * time.Second)))
+	for _, open := range []bool{true, false} {
+		if c.advance(9 * time.Second); n.Lifecycle.MayFork() != open {
+			t.Errorf("a fork is possible: %t, want %t", !open, open)
+		}
 	}
-	known.Failure(t, "trusted-start-dated-ahead", lossAfter(1<<40))
 }

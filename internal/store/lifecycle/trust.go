@@ -39,7 +39,8 @@ const (
 // acknowledged write cannot be among them, since the others that had that write refuse it.
 //
 // A node may have been down for all the time that a disk was trusted. So every node passes on the
-// latest start of such a disk that it knows of, and trust also opens when that is news.
+// latest start of such a disk that it knows of, and trust also opens when that is news. It stays
+// open while that start is dated ahead of the clock, since another start would not be news then.
 type trust struct {
 	// These three are for any goroutine, and the loop owns the rest. latest is what
 	// LatestTrust returns, and heeded is as much of it as open has taken into account.
@@ -114,6 +115,9 @@ func (s *Service) someDiskIsTrusted() bool {
 		slices.ContainsFunc(s.peers.Links, func(l *peer.Link) bool { return l.Claim.Trusted })
 }
 
+// hidesStarts reports whether a start that came now could be dated before the given one.
+func hidesStarts(latest uint64, now clock.Wall) bool { return latest > uint64(max(now, 0)) }
+
 // loadTrust also saves it, so that the file is there before the node acknowledges anything.
 func (s *Service) loadTrust(found *Stored) {
 	t := &s.trust
@@ -121,11 +125,12 @@ func (s *Service) loadTrust(found *Stored) {
 	// Release 0.3 kept lineages only while disks were trusted, and 0.2 named no incarnations.
 	inherited := !recorded && (len(found.notes.Lineages) > 0 ||
 		slices.ContainsFunc(found.states, func(st replica.State) bool { return st.Roll.TrustsAny(st.Desc) }))
-	wanted := trustRecord{stored.open || inherited || s.someDiskIsTrusted(), stored.heeded}
+	now := s.loop.Clock.Now()
+	wanted := trustRecord{stored.open || inherited || s.someDiskIsTrusted() || hidesStarts(stored.heeded, now.Wall), stored.heeded}
 	if s.loop.TrustDisk {
 		wanted.heeded = max(wanted.heeded+1, uint64(s.loop.Process))
 	}
-	t.stored, t.missedAt = stored, s.loop.Clock.Now().Mono
+	t.stored, t.missedAt = stored, now.Mono
 	t.open.Store(wanted.open)
 	t.heeded.Store(wanted.heeded)
 	t.latest.Store(wanted.heeded)
@@ -143,7 +148,7 @@ func (s *Service) tendTrust() {
 		}
 	}
 	latest := t.latest.Load()
-	news := t.heeded.Load() < latest
+	news := t.heeded.Load() < latest || hidesStarts(latest, s.loop.Now.Wall)
 	if news || len(s.Leftovers.Remnants)+len(s.saver.queue) > 0 || slices.ContainsFunc(s.peers.Links, func(l *peer.Link) bool { return l.Shared > 0 && !heard(l) }) {
 		t.missedAt = now
 	}
