@@ -193,7 +193,7 @@ The rest ran from throwaway scripts on five to eleven nodes, under ledger traffi
 | `recover` never finished, or a node panicked, or it exited 0 without keys that the other survivor had and the plan did not list | Stop all five, flip four bits in the tables of each of two, and recover from those | Fixed, in four repeats. One of them dropped 78 keys, which its plan listed first |
 | A second recovery demands the nodes that the first one barred, and says that they may return | Recover, let the lost disks rejoin, and lose three nodes again | Open at 7823a98. Adding the old IDs to `--lost` works |
 | `scrub` stayed about 35 ranges short for 200 s, past `--max-wait`, in a whole cluster whose ranges kept splitting | Have a node rejoin under a new ID during it | Open at 2c70809, and seen once. A new `scrub` passed |
-| One flipped bit in the log of each of three nodes of five stops every range until `recover` is run | Flip them while those nodes are stopped | Open, and as documented. Nothing was lost |
+| One flipped bit in the log of each of three nodes of five stops every range until `recover` is run | Flip them while those nodes are stopped | Nothing was lost. [Fixed](lost-log.md#damage-in-the-middle), as `TestDamageInThreeLogsCostsNoNodeItsID` shows |
 
 ### What the checker had wrong
 

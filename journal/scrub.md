@@ -68,7 +68,8 @@ it.** `state/damaged/` keeps the original of every block and table that was repl
 `state/FORGOTTEN` has a second copy of the record of which request IDs the node has forgotten. Either copy restores the other. If both
 are lost, all its replicas are refilled.
 
-If both copies of a range's descriptor are bad on all five replicas at a start, its keys stay on the disks, but only a backup brings the range back.
+If both copies of a range's descriptor are bad on all five replicas at a start, its keys stay on the disks, but only a backup brings the range back. That is `descriptors-lost-everywhere`, and takes two bad blocks on each of five disks.
+Nothing else says which entries of the log those keys include, or that they are not what a removed replica left, so to serve them could give a wrong answer. A third copy would only take three bad blocks on each.
 
 ## What the scrub cost in 0.2
 

@@ -59,6 +59,8 @@ its own. Its cost does not show in the table above.
 One case remains. If power fails before the receipt reaches the disk, and that same frame is
 also damaged, it looks torn and is cut. `Log.Torn` reports every cut, and the position goes
 back by one, which a peer that saw the later position will notice.
+Version 2 has no receipts, and no such case: `TestHolesInTheLastWrite` and `TestNoWiderDamageLosesDataSilently` damage its last write, and it is never cut.
+Only the last write of a crashed node of 0.1 is left, whose bytes are the same as a torn write's.
 
 A manifest names the first and last segment, because otherwise the loss of either end leaves
 a valid, shorter log. A rotation therefore takes four more syncs, and a truncation two.

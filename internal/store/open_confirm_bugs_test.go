@@ -14,6 +14,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/store/lifecycle"
+	"tallybrook.example/leasekeeper/internal/store/loop"
 	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
@@ -55,6 +56,14 @@ func TestTheOriginalsOfMovedNodesAreNoMajority(t *testing.T) {
 		bug = errors.New("the originals serve the balance from before the move")
 	}
 	known.Failure(t, "originals-still-count", bug)
+
+	c.boot(c.nodes[3], c.image(c.nodes[3]))
+	for range time.Second / step {
+		if err := c.turn(); errors.Is(err, loop.ErrOldDisk) {
+			return
+		}
+	}
+	t.Error("no original is refused by a peer that has seen its copy")
 }
 
 // confirmBehind confirms a range of three, whose second node has rebooted and whose third is down. The one at index knower has

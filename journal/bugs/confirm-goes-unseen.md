@@ -20,7 +20,12 @@ It sends only the number, since the span would fence a replica that was about to
 ## What remains
 
 If no voter that elects the leader has heard of the first epoch, nothing that they can see depends on it, so no number that they choose is sure to pass it. Waiting for the silent nodes is what a confirm exists to avoid.
-A fix would have the ledger's checks and the feeds' cursors keep an epoch for each range, which was not tried. That is `confirm-with-a-lower-epoch`.
+That is `confirm-with-a-lower-epoch`.
+
+Nor can the range put it right later, by starting another epoch when it hears of the higher one. It cannot tell whether that came before its own or after. If it came from a later `recover` that overlooked this range, the overlooked history would outrank the one that the operator chose.
+
+So the fix is not in the store. The ledger's checks and the feeds' cursors would have to list each epoch that was ahead of the clock when they saw it, where they now keep one number.
+That changes an account's head, which programs of 0.3 read and write too, and it was not built.
 
 ## Tests
 

@@ -19,6 +19,8 @@ The seal carries a certificate, so it is sent only after such a refusal. A clien
 response, so a stream gets only 64 seals until it has named an epoch. Without TLS the seal is a checksum, since every caller may run `recover` anyway.
 
 **What is weaker.** A client that has seen an epoch only in a descriptor, or only through `KV.Do`, has no seal. It still takes no answer from the old history, but does not stop it.
+To stop it would take the client's bare word, which is this bug. The Go client asks for the seal with its next request, so it lacks one only if no node of the new history answers again.
+The guarantees assume that such an overlooked majority is not running. `TestAClientProvesItsEpochToAReplicaInAnOlderOne` and its neighbour in `client` show both halves.
 
 **The tests.** `TestAnInventedRecoveryEpochStopsNoRange` sends invented epochs and forged seals to five nodes with TLS. `TestAClientThatHasSeenARecoveryStopsTheMajorityThatItOverlooked` kills the survivors before the
 overlooked nodes return, so that only the client can stop them.

@@ -26,6 +26,9 @@ Until then the node refuses clients and admins alike, also while it waits for a 
 | A flag that lets admins in | It lets the revoked one in too |
 | A node's certificate | Chosen. It needs no new mechanism, and whoever has one can already call as a peer |
 
+An independent test, by a model, later asked that an admin's certificate do for `node confirm` after most nodes have rebooted. Those nodes see the same whether or not that admin was revoked after their disks' snapshots.
+A revoked admin could therefore confirm the restored disks, which would make their old lists count, and let that admin in for good. The runbook names the node's certificate.
+
 ## What it costs, and what is left
 
 A restarted node waits for one read of the placement range, where it waited for its nearest peer. With that range down it waits 1.5 s, and serves no client unless most nodes answer. A saved list at first counted even from a disk that had been put back. Now it counts only if the reboot marker shows that the node has caught up since its machine started, or the disk is confirmed or trusted.

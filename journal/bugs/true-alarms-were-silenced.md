@@ -35,5 +35,6 @@ These are `restore-from-the-last-moment`.
 
 Each failed without its fix. In `internal/store` they are `TestAnAlarmAwaitsEveryVoterThatMayReturn`, `TestOnlyAMajorityWithNoSuspicionSpeaksForReplacedVoters`, `TestACopyThatIsTooOldToTraceRaisesAnAlarmWhileDisksAreTrusted` and `TestAnAlarmEndsThoughItsVotersAreNoLongerPeers`.
 In `internal/net/transport` they are `TestBothSidesOfAForkLearnOfItAfterTheyHaveRestarted` and `TestANodeIsSuspectedIfItsHistoryNoLongerReachesWhatWasSeen`.
+`TestWhatANodeHasSeenOfAPeerOutlastsBoth` in `internal/node` covers the file `hearsay`.
 
 `TestASurvivorTellsOfARollbackWhoseNodeHasGone` was also run once with its survivors restarted. The witness was told with the fix, and not without it.

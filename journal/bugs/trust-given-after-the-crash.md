@@ -25,9 +25,24 @@ A node to which it is news guards its copies at once, until all its peers have r
 
 A cluster that has never used the flag sends and stores nothing more. In any other, each start with the flag has every node guard its copies for at least three seconds, and so does a node's joining.
 
-From reading, the word is missed in two cases. Nodes of 0.3 do not pass it on. And a start is no news if an earlier one was dated by a clock that was far ahead, and the restored disk is from before that one.
+## Starts that are out of order
+
+A start was no news if an earlier one had been dated by a clock that was ahead, and a majority's disks were restored from before that one. A test then lost the write with no file.
+A node now guards its copies for as long as the latest start is dated ahead of its own clock. So one start under a wrong clock costs as much as keeping the flag until that date.
+
+| Other option | Why not |
+|---|---|
+| Take any lower date for news, and raise the word so that it spreads | A node that has yet to hear the latest word has a lower date too, so the nodes could keep raising it for ever |
+| Have a node that knows the earlier start raise the word when it meets the trusted disk | Such a node refuses a disk from before that start, so it is never in the majority |
+| Pass on every start, and order none | The list would grow with each restart of a trusted node, and it goes with every answer |
+
+## What remains
+
+The word is still missed if the later start is dated before the earlier by a clock that is behind, again with a majority restored, which the guarantees assume away.
+It is also missed if only nodes of 0.3 could pass it on. They send the same bytes whether or not a disk was trusted meanwhile, so a node could only save every write in doubt throughout each upgrade from 0.3, and raise an alarm for it while any voter is down.
+These are `trusted-start-goes-unheard`.
 
 ## Tests
 
-`TestALastWriteIsSavedThoughItsNodeNeverSawATrustedDisk` and `TestWordOfATrustedDiskIsNewsOnlyOnce` are in `internal/store`, and `TestWordOfATrustedDiskPrecedesAllElse` is in `internal/net/transport`.
+`TestALastWriteIsSavedThoughItsNodeNeverSawATrustedDisk`, `TestALastWriteIsSavedThoughAnEarlierTrustedStartWasDatedAhead` and `TestWordOfATrustedDiskIsNewsOnlyOnce` are in `internal/store`, and `TestWordOfATrustedDiskPrecedesAllElse` is in `internal/net/transport`.
 The story above was run once on real processes with each program, with the trusted node gone and the other two restarted. The write was in `conflicts/` only with the fix.

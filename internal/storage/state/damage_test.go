@@ -24,6 +24,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // shop is a store of several ranges, each with one value that fills a block.
@@ -374,6 +375,9 @@ func TestAReplicaIsDroppedOnlyIfBothCopiesOfItsRecordsAreLost(t *testing.T) {
 			}
 			if !slices.Equal(ids, c.want) || len(c.bad) == 1 && tombstones[4] != 2 {
 				t.Errorf("without %q it loaded %v, and the tombstones %v", c.bad, ids, tombstones)
+			}
+			if len(c.bad) > 1 && !slices.Contains(ids, 3) {
+				known.Failure(t, "descriptors-lost-everywhere", errors.New("no key of range 3 is lost, and none can be used"))
 			}
 			s.expectLost(n)
 			n = n.crashed()

@@ -147,6 +147,9 @@ func TestAKeyThatNoFailedOldEntryTouchesIsNeverLost(t *testing.T) {
 		wrong = errors.New("a sound key of the same group is lost")
 	}
 	known.Failure(t, "damaged-first-release-loses-more", wrong)
+	if c.lost("h") {
+		t.Errorf("a key of another group is lost: %v", c.Losses())
+	}
 }
 
 // replayUntilStopped returns the rest of the log, from the entry before which c has stopped.
