@@ -27,7 +27,9 @@ The backlog's first limit, twice the time with wide windows, cannot return. Goro
 
 The snapshots' first limit of 100 ms cannot return for the slowest disk while 2 MB may queue, since that alone takes it 100 ms. [A lower tolerance](rebuild-rate.md) slowed rebuilds.
 
-## Unfinished
+## Twins for the default settings
 
-- [One patch](attempts/twins-for-default-settings.patch) runs four fault tests of trusted disks with the default settings too, starts an old machine while its node is dead, and checks `recover`'s exit code.
-  It has had seven runs of the twenty that we require. The twin for a blank pulse failed all seven, probably because it expects a log line that the default does not give. The others passed.
+`confirmed_test.go` runs three fault tests of trusted disks with the default settings too, and starts an old machine while its node is dead. Each passed twenty runs of twenty.
+
+A fourth twin, for a blank pulse, failed every run, and was wrong. It expected the file `reach` to give the old log away, and that is [kept only for a trusted disk](reboot-marker.md).
+By default the rebooted node waits to be proved, and serves nothing. `TestRolledBackDisksWaitForTheNodesThatKnowBetter` already tells that story, with the same two files emptied.

@@ -10,6 +10,7 @@ import (
 )
 
 // The pulse is left empty, as XFS leaves it when the power fails. Only a disk that is trusted needs this check.
+// With the defaults, the same story is TestRolledBackDisksWaitForTheNodesThatKnowBetter.
 func TestALogAndStateThatArePutBackAfterAPowerCutAreNoticedWithNoWitness(t *testing.T) {
 	t.Parallel()
 	c := newTrustingEstate(t, 5, 3)

@@ -288,6 +288,11 @@ func TestOldMachinesAreRefusedAfterAMove(t *testing.T) {
 		moved = append(moved, c.startOutsider(t, opts))
 	}
 	c.awaitReady(t, moved...)
+	c.expectOriginalsRefused(t, old, moved)
+}
+
+// expectOriginalsRefused starts three old machines whose copies serve.
+func (c estate) expectOriginalsRefused(t *testing.T, old []lab.Node, moved []*lab.Outsider) {
 	written := c.writeEverywhere(t, "after the move")
 	for _, n := range old {
 		// Start fails if the node is refused before it has answered.
@@ -385,6 +390,11 @@ func TestAStagingCopyThatHasRunStaysApartFromProduction(t *testing.T) {
 	}
 	staging := c.startTogether(t, copies)
 	c.awaitReady(t, staging...)
+	c.expectStagingApart(t, written, copies, staging)
+}
+
+// expectStagingApart writes to a running copy of the stopped cluster, starts the cluster, and has the two meet.
+func (c estate) expectStagingApart(t *testing.T, written valueEverywhere, copies []lab.OutsiderOptions, staging []*lab.Outsider) {
 	c.within(t, 30*time.Second, func(context.Context) error {
 		_, err := c.runCLI("put", "--addr", staging[0].Addr, written.keys()[0], "staging")
 		return err
@@ -399,7 +409,7 @@ func TestAStagingCopyThatHasRunStaysApartFromProduction(t *testing.T) {
 		o.Kill()
 	}
 	for _, opts := range copies[:2] {
-		opts.Port = 0
+		opts.Port, opts.Flags = 0, nil
 		c.startOutsider(t, opts)
 	}
 	c.hold(t, 8*time.Second)

@@ -115,6 +115,14 @@ func TestRolledBackDisksWaitForTheNodesThatKnowBetter(t *testing.T) {
 func TestAWrongConfirmationDestroysNeitherHistory(t *testing.T) {
 	t.Parallel()
 	c := newEstate(t, 5, 3)
+	c.confirmAnOldDisk(t)
+	c.killAll(t, 3)
+	c.startAll(t, 1, 2)
+	c.awaitBothBalances(t)
+}
+
+// confirmAnOldDisk leaves machines 3, 4 and 5 running on a balance of 150, where 1 and 2 have logged 1000.
+func (c estate) confirmAnOldDisk(t *testing.T) {
 	c.raiseOnThree(t, func() {
 		check(t, c.CopyDisk(c.ctx, 3))
 		c.letFollowersHear(t)
@@ -124,9 +132,6 @@ func TestAWrongConfirmationDestroysNeitherHistory(t *testing.T) {
 	must(c.runCLI(c.expectWait(t, 3)...))(t)
 	c.awaitValue(t, raisedKey, "100")
 	must(c.runCLI("put", "--timeout", "30s", raisedKey, "150"))(t)
-	c.killAll(t, 3)
-	c.startAll(t, 1, 2)
-	c.awaitBothBalances(t)
 }
 
 // The machine stays up, so its marker shows by itself that the disk has gone back.
