@@ -4,8 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/support"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
 // holdUp lets time pass in which no store has a turn.
@@ -29,5 +33,57 @@ func TestPromisesThatLapseWithNoElectionCostNoRenewal(t *testing.T) {
 	c.await("the holder to serve again", holder.serving)
 	if extra := holder.loop.Counters.RenewalEntries - renewals; extra != 0 || holder.loop.Counters.Acquisitions != 1 {
 		t.Errorf("the lapse cost %d renewals and %d acquisitions", extra, holder.loop.Counters.Acquisitions-1)
+	}
+}
+
+func TestAMinorityThatIsShortOfCPUFetchesInTurn(t *testing.T) {
+	c := newCrowd(t, 400)
+	minority := c.nodes[3:]
+	fetched, atOnce, most := map[ranges.ID]bool{}, 0, 0
+	minority[0].Peers.Hooks.Dispatch = func(m *consensus.Message, from *peer.Link) {
+		if m.Kind == consensus.Fetch {
+			fetched[m.Range] = true
+			atOnce++
+		}
+		minority[0].dispatch(m, from)
+	}
+	for _, n := range c.nodes[:3] {
+		n.deaf, n.muted = true, true
+	}
+	minority[1].loop.Pulse.Round = loop.MaxRound
+	for range 3 * time.Second / step {
+		c.advance(step)
+		most, atOnce = max(most, atOnce), 0
+	}
+	if len(fetched) != c.ranges || most > c.ranges/2 {
+		t.Errorf("%d of %d replicas fetched, and %d at once", len(fetched), c.ranges, most)
+	}
+}
+
+func TestMovesThatHaveNotFinishedHoldOthersBack(t *testing.T) {
+	c := newCrowd(t, 300)
+	holder, target := c.nodes[0], c.nodes[1]
+	target.Peers.Hooks.Dispatch = func(*consensus.Message, *peer.Link) {}
+	before := holder.loop.Counters.Moves
+	c.prefer("b", "a", "c", "d", "e")
+	for range time.Second / step {
+		if c.advance(step); c.ranges-holder.Peers.Self.Leases > c.ranges/3 {
+			t.Fatalf("only %d of %d leases are held", holder.Peers.Self.Leases, c.ranges)
+		}
+	}
+	if holder.loop.Counters.Moves == before {
+		t.Error("no move began")
+	}
+}
+
+func TestATurnLooksAtOnlySomeOfManyReplicas(t *testing.T) {
+	c := newCrowd(t, 1100)
+	n := c.nodes[1]
+	n.Replicas.PokeAll()
+	if n.Replicas.Review(); n.Replicas.Due() > n.loop.Now.Mono {
+		t.Error("one turn looked at every replica")
+	}
+	if n.Replicas.Review(); n.Replicas.Due() <= n.loop.Now.Mono {
+		t.Error("the next did not look at the rest")
 	}
 }

@@ -25,6 +25,10 @@ const (
 // been, from MinTimeout up to Silence. A fixed short timeout would take a machine that is only
 // short of CPU for dead, and the elections that followed would leave it shorter still.
 type Detector struct {
+	// Starved means that this node was short of CPU when it last heard the peer. The caller sets it.
+	// It has no CPU for needless elections, so it does not wait for a false alarm to learn from.
+	Starved bool
+
 	heard     clock.Mono
 	allowance time.Duration
 	// excusedUntil ends the latest quiet that says nothing of the peer's jitter.
@@ -61,7 +65,7 @@ func (d *Detector) noteGap(gap time.Duration, end clock.Mono) {
 
 // Timeout returns how long the peer may now go without a heartbeat.
 func (d *Detector) Timeout() time.Duration {
-	if since(d.falseAlarmAt, d.heard) < falseAlarmMemory {
+	if d.Starved || since(d.falseAlarmAt, d.heard) < falseAlarmMemory {
 		return Silence
 	}
 	return MinTimeout + d.allowance

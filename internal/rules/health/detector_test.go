@@ -229,3 +229,12 @@ func TestANodeThatHasOftenRelapsedTakesLeasesInTimeForThemToBeHome(t *testing.T)
 		}
 	}
 }
+
+func TestAStarvedNodeGivesTheLongestTimeout(t *testing.T) {
+	for starved, want := range map[bool]time.Duration{false: MinTimeout, true: Silence} {
+		d := Detector{Starved: starved}
+		if d.Hear(start, start); d.Timeout() != want {
+			t.Errorf("with starved %t, the timeout is %v", starved, d.Timeout())
+		}
+	}
+}

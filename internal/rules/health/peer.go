@@ -247,7 +247,10 @@ func (p *Peer) Judge(now clock.Mono) (was Condition) {
 			p.silencedAt = now
 		}
 		p.condition = Distant
-		if p.unheard(now, p.TimeoutExtension) >= Silence {
+		// A silent peer is sent no entries, and must then be caught up in every range. A starved node
+		// would only fall further behind by that, so it goes on sending to one whose disk makes progress.
+		working := p.Starved && was != Silent && since(p.progressed.arrived, now) < Silence+p.TimeoutExtension
+		if p.unheard(now, p.TimeoutExtension) >= Silence && !working {
 			p.condition = Silent
 		}
 	case was < Healthy && p.quiet(now, 0) >= Silence:

@@ -81,6 +81,19 @@ func TestAStarvedNodeFindsNoPeerDistant(t *testing.T) {
 	}
 }
 
+func TestAStarvedNodeKeepsSendingToAPeerThatIsOnlyLate(t *testing.T) {
+	r := fit(t)
+	r.Starved, r.roundTrip = true, staleEcho
+	if got := r.tick(3 * time.Second); got != Distant {
+		t.Errorf("a peer whose echoes are too late to count has condition %d", got)
+	}
+	stalledAt := r.Latest.Progress
+	r.spoil = func(h *Header) { h.Progress = stalledAt }
+	if got := r.tick(Silence + Tick); got != Silent {
+		t.Errorf("one whose disk has stopped has condition %d", got)
+	}
+}
+
 func TestWhatCountsAsAHeartbeat(t *testing.T) {
 	for _, c := range []struct {
 		name      string

@@ -3,6 +3,7 @@ package keeper
 import (
 	"cmp"
 	"container/heap"
+	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/rules/health"
@@ -38,6 +39,13 @@ func (a *Agenda[T]) Set(item T, due clock.Mono) {
 	default:
 		a.items[slot.place-1].due = due
 		heap.Fix(&a.items, slot.place-1)
+	}
+}
+
+// Hasten is Set, unless item is due sooner already. One that is overdue keeps its place in line.
+func (a *Agenda[T]) Hasten(item T, due clock.Mono) {
+	if place := item.Slot().place; place == 0 || due < a.items[place-1].due {
+		a.Set(item, due)
 	}
 }
 
@@ -130,11 +138,14 @@ type Budget struct {
 	Renewals, Elections, Moves, Balances int
 }
 
-// Refill starts a tick for a node that holds the given number of leases.
-func (b *Budget) Refill(leases int) {
+// Refill starts a tick for a node that holds the given number of leases. elapsed is the time since
+// the last one. A node that is short of CPU has fewer ticks, and its leases run out no later for that.
+func (b *Budget) Refill(leases int, elapsed time.Duration) {
 	// Three times the steady rate, so that renewals which a pause has bunched are
 	// all done within a third of the interval, and stay spread out afterwards.
-	b.Renewals = 32 + 3*leases/int(userTiming.Renew/health.Tick)
+	// Each tick that was missed adds its share of the steady rate.
+	missed := max(min(elapsed, userTiming.Renew)/health.Tick-1, 0)
+	b.Renewals = 32 + (3+int(missed))*leases/int(userTiming.Renew/health.Tick)
 	// 1,333 leases leave a draining node within three seconds.
 	b.Moves = 48 + leases/100
 	// Several nodes may balance towards one, by counts that are a few ticks old.

@@ -29,6 +29,11 @@ func TestAgendaGivesTheEarliest(t *testing.T) {
 				all[i].index, due[i] = i, rapid.SampledFrom([]clock.Mono{1, 2, 3, 4, 5, clock.Never}).Draw(t, "due")
 				agenda.Set(&all[i], due[i])
 			},
+			"hasten": func(t *rapid.T) {
+				i, to := rapid.IntRange(0, len(all)-1).Draw(t, "item"), clock.Mono(rapid.IntRange(1, 5).Draw(t, "due"))
+				all[i].index, due[i] = i, min(due[i], to)
+				agenda.Hasten(&all[i], to)
+			},
 			"take": func(t *rapid.T) {
 				if agenda.Next() == clock.Never {
 					t.Skip()
@@ -96,9 +101,9 @@ func TestBudgetKeepsUp(t *testing.T) {
 		var b Budget
 		left := leases
 		for range c.within / health.Tick {
-			b.Refill(leases)
+			b.Refill(leases, health.Tick)
 			if c.decision.Action == Move {
-				b.Refill(left)
+				b.Refill(left, health.Tick)
 			}
 			for left > 0 && b.Spend(c.decision, false) {
 				left--
@@ -106,6 +111,16 @@ func TestBudgetKeepsUp(t *testing.T) {
 		}
 		if left > 0 {
 			t.Errorf("%s: %d of %d are left after %v", c.name, left, leases, c.within)
+		}
+	}
+}
+
+func TestRenewalsKeepUpWhenTicksAreMissed(t *testing.T) {
+	const leases = 2666
+	for _, every := range []time.Duration{health.Tick, 5 * health.Tick, time.Second} {
+		var b Budget
+		if b.Refill(leases, every); b.Renewals*int(userTiming.Renew/every) < leases {
+			t.Errorf("with a tick in %v, each allows only %d renewals", every, b.Renewals)
 		}
 	}
 }

@@ -31,6 +31,9 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		if now < vacant {
 			return wait(Following, onTick(vacant))
 		}
+		if now < vacant.Add(r.patience(nodes(r.Self.Node))) {
+			return wait(Following, onTick(now.Add(grace)))
+		}
 	}
 
 	// A node that cannot work would win only to be replaced, and one that hears no

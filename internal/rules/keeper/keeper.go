@@ -92,6 +92,16 @@ func (r *Range) HasCallers() bool { return r.Awaited || r.Load >= awaitedLoad }
 // grace is Timing.Grace, with time for slow disks.
 func (r *Range) grace() time.Duration { return TimingOf(r.Desc).Grace + syncTime(r.Pace) }
 
+// patience returns how much longer the replica waits before it takes lateness for failure. To a starved node its
+// disk, its peers and its renewals all seem to have stopped, and an election costs far more than the renewal
+// that it replaces. A system range has only 3 s to find a holder, and there are too few for their cost to count.
+func (r *Range) patience(self Node) time.Duration {
+	if !self.Starved || self.Leaving || r.Desc.System() {
+		return 0
+	}
+	return userTiming.Lease
+}
+
 // recheck has a wait looked at on each tick of the time that slow disks may have added to it,
 // since they can recover at any moment.
 func (r *Range) recheck(d Decision, now clock.Mono) Decision {
@@ -140,6 +150,8 @@ type Node struct {
 	Leaving, Stalled bool
 	// Ailing means that it is Leaving only because its disk is slow.
 	Ailing bool
+	// Starved means that it lags for want of CPU, which is known only of this node.
+	Starved bool
 	// Shedding means that it cannot keep up, and should give away the leases that others have room for.
 	Shedding bool
 	// Willing means that a peer says that it would take more leases.
@@ -203,10 +215,14 @@ func Decide(r *Range, nodes Nodes, now clock.Mono) Decision {
 
 func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 	grace, self := r.grace(), nodes(r.Self.Node)
+	patience := r.patience(self)
+	if doubted(r, now) {
+		patience = 0 // A rival is waiting.
+	}
 	switch {
-	case self.Quiet >= resignAfter:
+	case self.Quiet >= resignAfter+patience:
 		return Decision{Action: StepDown, Reason: DiskStalled, Next: now}
-	case !hearsQuorum(r, nodes, resignAfter), doubted(r, now) && !hearsQuorum(r, nodes, health.Silence):
+	case !hearsQuorum(r, nodes, resignAfter+patience), doubted(r, now) && !hearsQuorum(r, nodes, health.Silence):
 		return Decision{Action: StepDown, Reason: NoMajority, Next: now}
 	case r.Damaged:
 		return wait(Damaged, now.Add(resignAfter))
@@ -232,7 +248,7 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 	}
 
 	switch {
-	case now >= r.Lapses.Add(grace):
+	case now >= r.Lapses.Add(grace+patience):
 		return Decision{Action: StepDown, Reason: Stuck, Next: now}
 	case self.Condition == health.Silent:
 		return wait(DiskStalled, onTick(now.Add(retryEvery)))
@@ -249,6 +265,9 @@ func lead(r *Range, nodes Nodes, now clock.Mono) Decision {
 		return Decision{Action: Renew, Reason: Renewing, Next: onTick(now + 1)}
 	}
 	d := place(r, nodes, now)
+	if d.Reason == TargetLagging && patience > 0 && !self.Shedding {
+		d.Next = r.RenewAt // Thousands wait so after a return, and asking again takes the CPU that would catch them up.
+	}
 	d.Next = onTick(min(d.Next, r.RenewAt))
 	return d
 }

@@ -208,6 +208,7 @@ func (l *Link) receive(m *message, now clock.Time, awake clock.Mono) outcome {
 		age := max(unheard, m.stalled-l.set.excuse(now.Mono))
 		l.set.touch(&l.detector, awake.Add(-unheard), awake)
 		l.detector.Hear(awake.Add(-age), awake)
+		l.detector.Starved = l.set.starved.Load()
 		l.workedAt, l.trip = max(l.workedAt, now.Mono.Add(-age)), max(trip, 0)
 		// The holder times a promise from when it sent the heartbeat, so a round trip and two
 		// quick intervals of it are gone before the next arrives.

@@ -54,6 +54,7 @@ type Set struct {
 	links        atomic.Pointer[[]*Link]
 	servingUntil atomic.Int64
 	pace         atomic.Int64
+	starved      atomic.Bool
 
 	// mu guards the time that this process has lost. A process that was itself held up has not
 	// yet read the heartbeats that came meanwhile, so that time does not count against its peers.
@@ -104,6 +105,9 @@ func (s *Set) NoteRequests(now clock.Mono) { s.servingUntil.Store(int64(now.Add(
 
 // NotePace takes the health.Disk.Pace of the node's own disk.
 func (s *Set) NotePace(pace time.Duration) { s.pace.Store(int64(pace)) }
+
+// NoteStarved says whether the node lags for want of CPU.
+func (s *Set) NoteStarved(starved bool) { s.starved.Store(starved) }
 
 // Pace returns what NotePace was last given.
 func (s *Set) Pace() time.Duration { return time.Duration(s.pace.Load()) }

@@ -64,7 +64,8 @@ func (l *Link) TakesOldEntries(senders int, now clock.Mono) bool {
 }
 
 // AwaitsPings reports whether the node has just come back to most of its peers, and they say that it is behind.
-// Its ranges then very likely have leaders, whose pings have yet to come.
+// Its ranges then very likely have leaders, whose pings have yet to come. That stays so for as long as they keep coming.
+// It runs on each tick.
 func (s *Set) AwaitsPings() bool {
 	owing := 0
 	for _, l := range s.Links {
@@ -72,5 +73,15 @@ func (s *Set) AwaitsPings() bool {
 			owing++
 		}
 	}
-	return 2*owing >= len(s.Links) && owing > 0
+	s.pings.awaited = 2*owing >= len(s.Links) && owing > 0 || s.pings.awaited && s.loop.Now.Mono.Sub(s.pings.lastAt) < health.Silence
+	return s.pings.awaited
 }
+
+// pings is a returned node's wait to hear from its ranges' leaders.
+type pings struct {
+	awaited bool
+	lastAt  clock.Mono
+}
+
+// NotePing follows a ping for a replica that was without a working leader.
+func (s *Set) NotePing() { s.pings.lastAt = s.loop.Now.Mono }

@@ -23,14 +23,28 @@ const (
 	// range still fails over within 3 s.
 	usualLag     = 25 * time.Millisecond
 	maxExtension = time.Second
+	// On full cores a lag comes and goes with each garbage collection. starvedMemory spans several.
+	starvedMemory = 15 * time.Second
+	// A node that is short of CPU halves the work that can wait for each spareLag.
+	spareLag, spareHalvings = 8 * time.Millisecond, 4
 )
 
 // Lag is a node's own: the least that most of its links have.
 type Lag struct {
 	// lasting follows latest over about a second, so that one hiccup hardly shows.
 	Latest, lasting time.Duration
-	// Starved means that the node lags while it is short of CPU.
-	Starved bool
+	// Starved means that the node is short of CPU, and has lately lagged for that.
+	Starved, shortOfCPU bool
+	starvedUntil        clock.Mono
+}
+
+// judge follows each tick's measure of Latest.
+func (g *Lag) judge(shortOfCPU bool, now clock.Mono) {
+	g.lasting += (min(g.Latest, maxExtension/2) - g.lasting) / 8
+	if shortOfCPU && g.lasting >= usualLag {
+		g.starvedUntil = now.Add(starvedMemory)
+	}
+	g.shortOfCPU, g.Starved = shortOfCPU, shortOfCPU && now < g.starvedUntil
 }
 
 // TimeoutExtension is added to each time that the node gives another to answer. A node to
@@ -71,8 +85,8 @@ func (s *Set) gaugeLag() {
 		slices.Sort(lags)
 		g.Latest = lags[(len(lags)-1)/2]
 	}
-	g.lasting += (min(g.Latest, maxExtension/2) - g.lasting) / 8
-	g.Starved = s.loop.ShortOfCPU() && g.lasting >= usualLag
+	g.judge(s.loop.ShortOfCPU(), s.loop.Now.Mono)
+	s.Heartbeats.NoteStarved(g.Starved)
 	for _, l := range s.Links {
 		l.TimeoutExtension, l.Starved = g.TimeoutExtension(), g.Starved
 		// Frames are spaced for a lag that lasts. After a hiccup that would only add to it.
@@ -104,4 +118,17 @@ func (l *Link) MayYetAnswer(sent, now clock.Mono) bool {
 }
 
 // Ration scales down an allowance of work that can wait, by half for each StormLag/2 of lag.
-func (g Lag) Ration(allowance int) int { return max(allowance>>(2*g.Latest/StormLag), 1) }
+func (g Lag) Ration(allowance int) int {
+	return min(max(allowance>>(2*g.Latest/StormLag), 1), g.Spare(allowance))
+}
+
+// Spare returns the part of an allowance for which the node has CPU to spare. Once its cores are
+// full, a garbage collection can outlast its promises. So work that can wait gives way to
+// the first sign of a queue. What is left after spareHalvings still brings the leases home within a minute.
+func (g Lag) Spare(allowance int) int {
+	if !g.shortOfCPU {
+		return allowance
+	}
+	lag := max(g.Latest, g.lasting)
+	return max(allowance>>max(min(lag/spareLag, spareHalvings), 2*lag/StormLag), 1)
+}

@@ -37,3 +37,41 @@ func TestLagRationsWorkAndNeverStopsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkThatCanWaitGivesWayBeforeANodeIsStarved(t *testing.T) {
+	for lag, want := range map[time.Duration]int{0: 64, usualLag: 8, StormLag: 4, time.Minute: 1} {
+		if got := (Lag{Latest: lag, shortOfCPU: true}).Ration(64); got != want {
+			t.Errorf("with a lag of %v, it allows %d of 64, want %d", lag, got, want)
+		}
+		if got := (Lag{Latest: lag}).Spare(64); got != 64 {
+			t.Errorf("with a lag of %v and CPU to spare, it allows %d of 64", lag, got)
+		}
+	}
+}
+
+func TestANodeStaysStarvedBetweenLagsUntilItHasCPUAgain(t *testing.T) {
+	var g Lag
+	now := clock.Mono(time.Hour)
+	for _, c := range []struct {
+		name        string
+		lag, length time.Duration
+		short, want bool
+	}{
+		{"a slow network", StormLag, time.Second, false, false},
+		{"no lag", 0, 3 * time.Second, false, false},
+		{"full cores", 0, time.Second, true, false},
+		{"on which it lags", StormLag, time.Second, true, true},
+		{"between two lags", 0, starvedMemory, true, true},
+		{"long after the last", 0, 3 * time.Second, true, false},
+		{"another lag", StormLag, time.Second, true, true},
+		{"CPU to spare", 0, health.Tick, false, false},
+	} {
+		for range c.length / health.Tick {
+			g.Latest, now = c.lag, now.Add(health.Tick)
+			g.judge(c.short, now)
+		}
+		if g.Starved != c.want {
+			t.Errorf("%s: starved is %t", c.name, g.Starved)
+		}
+	}
+}

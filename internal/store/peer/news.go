@@ -27,15 +27,15 @@ type Change struct {
 
 func (s *Set) peerChanged(l *Link, was health.Condition) {
 	returned, turned := was == health.Silent, (was < health.Healthy) != (l.Condition() < health.Healthy)
+	if timedOut := l.Condition() == health.Silent || l.Condition() == health.Distant && l.Starved; timedOut && l.Latest.Flags&health.Quick != 0 {
+		s.news.toldAt = 0 // Requests are waiting, and a region's nodes time out a few milliseconds apart.
+	}
 	switch {
 	case l.Condition() == health.Silent:
 		l.Out.reset()
 		l.CatchUp.extra = 0
 		s.Hooks.FellSilent(l.Node)
 		l.QuickSnapshots = false
-		if l.Latest.Flags&health.Quick != 0 {
-			s.news.toldAt = 0 // Requests are waiting, and a region's nodes time out a few milliseconds apart.
-		}
 		s.loop.Logger.Warn("peer fell silent", "peer", l.Node, "timeout", l.Heartbeats.Timeout())
 	case l.Condition() == health.Distant:
 		s.loop.Logger.Warn("peer is heard too late to hold leases", "peer", l.Node, "round_trip", l.RoundTrip)

@@ -162,7 +162,7 @@ func (s *Set) Node(id ranges.NodeID) keeper.Node {
 	if id == s.loop.Node {
 		return keeper.Node{
 			Condition: me.Condition, Quiet: me.Disk.Quiet(now) - me.Lag.TimeoutExtension(), Stalled: s.SyncOverdue(now) >= StalledSync,
-			Leaving: me.leaving, Ailing: me.ailing, Shedding: s.Planner.Shedding(), Work: s.Planner.Own(),
+			Leaving: me.leaving, Ailing: me.ailing, Starved: me.Lag.Starved, Shedding: s.Planner.Shedding(), Work: s.Planner.Own(),
 		}
 	}
 	l := s.Links.Find(id)

@@ -25,6 +25,7 @@ type Set struct {
 	Self       Self
 	Links      Links
 	Heartbeats *heartbeat.Set
+	pings      pings
 	news       news
 	Claims     Claims
 	// Epoch counts the streaks of promises that peers have begun for this process.

@@ -159,7 +159,7 @@ func (r *Replica) queueLack(follower ranges.ReplicaID, rank lackRank) bool {
 // hastenCatchUps stops pacing a range's followers if it cannot do without them.
 func (r *Replica) hastenCatchUps() {
 	s, f := r.Set, &r.LeaderState.Followers
-	if len(f.lacking) == 0 || r.hasQuorumWithin(health.Strained) {
+	if len(f.lacking) == 0 || r.hasQuorumWithin(health.Strained) || r.quorumIsOnlyLate() {
 		return
 	}
 	for _, k := range f.lacking {
@@ -167,6 +167,15 @@ func (r *Replica) hastenCatchUps() {
 			k.urgent, s.catchUps.urgent = true, append(s.catchUps.urgent, k)
 		}
 	}
+}
+
+// quorumIsOnlyLate reports whether a starved node's range has a quorum that lacks nothing. All its
+// followers seem slow, and to catch the others up at once would make them slower.
+func (r *Replica) quorumIsOnlyLate() bool {
+	s, f := r.Set, &r.LeaderState.Followers
+	return s.Peers.Self.Lag.Starved && !s.givingLeasesAway() && !r.State.Desc.System() && r.Doubts().Quorum(r.State.Desc, func(member ranges.Replica) bool {
+		return s.Peers.Hears(member) && !f.lacks(member.ID) && !f.failing(member.ID) && !r.Group.Skipped(member.ID)
+	})
 }
 
 // catchUpBatch is the lacks that are served together. Each has the load in the same place.
@@ -217,9 +226,13 @@ func (s *Set) StartCatchUps() clock.Mono {
 	}
 
 	var paced catchUpBatch
-	for turns := len(c.debts); turns > 0 && paced.cost < batchCost; turns-- {
+	room := batchCost
+	if !s.givingLeasesAway() {
+		room = s.Peers.Self.Lag.Spare(room)
+	}
+	for turns := len(c.debts); turns > 0 && paced.cost < room; turns-- {
 		d, loads := c.debts[0], len(paced.loads)
-		for paced.cost < batchCost && d.payable(len(s.Peers.Links), now) {
+		for paced.cost < room && d.payable(len(s.Peers.Links), now) {
 			paced.add(d.queue.take(), now)
 		}
 		if len(paced.loads) > loads {
@@ -233,7 +246,7 @@ func (s *Set) StartCatchUps() clock.Mono {
 		return clock.Never
 	}
 	s.readBack(paced)
-	c.nextAt = now.Add(batchRounds * s.Loop.Pulse.Round * time.Duration(paced.cost) / batchCost)
+	c.nextAt = now.Add(batchRounds * s.Loop.Pulse.Round * time.Duration(min(paced.cost, 2*room)) / time.Duration(room))
 	return c.nextAt
 }
 

@@ -76,12 +76,18 @@ func (r *Replica) Acquiring() bool {
 // leadsOn reports whether the replica leads, and is not handing over.
 func (r *Replica) leadsOn() bool { return r.LeaderState != nil && r.LeaderState.Phase != keeper.Moving }
 
-// SetPhase is the only way into or out of Holding.
+// SetPhase is the only way into or out of Holding or Moving.
 func (r *Replica) SetPhase(phase keeper.Phase) {
 	count, planner := &r.Set.Peers.Self.Leases, &r.Set.Peers.Planner
 	if r.Holding() {
 		*count--
 		planner.Hold(r.State.Desc, r.LeaderState.counted, -1)
+	}
+	if r.LeaderState.Phase == keeper.Moving {
+		r.Set.schedule.moving--
+	}
+	if phase == keeper.Moving {
+		r.Set.schedule.moving++
 	}
 	r.LeaderState.Phase, r.LeaderState.phaseSetAt = phase, r.Set.Loop.Now.Mono
 	if r.Holding() {
@@ -234,7 +240,7 @@ func (r *Replica) Resign() {
 	r.Group.StepDown()
 	if r.Group.Leading() {
 		// A sole voter is its own majority. It must not give its word and go on holding.
-		r.Set.schedule.agenda.Set(r, r.Set.Loop.Pulse.Next)
+		r.agenda().Set(r, r.Set.Loop.Pulse.Next)
 		return
 	}
 	for _, member := range r.State.Desc.Replicas {

@@ -37,7 +37,7 @@ func (s *Set) PrefetchReceivers(messages []consensus.Message) {
 
 // prefetchDue fetches the replicas that the keeper is about to look at.
 func (s *Set) prefetchDue() {
-	due := s.schedule.agenda.AppendDue(make([]*Replica, 0, maxPrefetchedDue), s.Loop.Now.Mono)
+	due := s.schedule.user.AppendDue(make([]*Replica, 0, maxPrefetchedDue), s.Loop.Now.Mono)
 	prefetch.All(due, (*Replica).prefetch)
 }
 

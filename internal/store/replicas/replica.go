@@ -162,6 +162,9 @@ func (r *Replica) Receive(m *consensus.Message, from *peer.Link) {
 	if m.Kind == consensus.Vote {
 		from.CampaignedAt = s.Loop.Now.Mono
 	}
+	if m.Kind == consensus.Ping && r.Keeping.Reason != keeper.Following {
+		s.Peers.NotePing()
+	}
 	r.receiveTakeover(m)
 	switch {
 	case (m.Kind == consensus.Append || m.Kind == consensus.Ping) && m.Term == r.Group.Standing().Term &&

@@ -14,14 +14,28 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
-// reviewPasses bounds how often one turn goes back for what it has just caused.
-const reviewPasses = 4
+const (
+	// reviewPasses bounds how often one turn goes back for what it has just caused.
+	reviewPasses = 4
+	// reviewsPerTurn is more user ranges than one peer's failure concerns. A node that is short of CPU would
+	// otherwise send no frame while it looked at them all. Its peers would time it out, and so look at all theirs.
+	reviewsPerTurn = 1024
+)
 
 // schedule is the keeper's working state.
 type schedule struct {
-	agenda keeper.Agenda[*Replica]
+	// System ranges have their own agenda, so that they never wait behind the others.
+	system, user keeper.Agenda[*Replica]
+
 	budget keeper.Budget
 	nodes  keeper.Nodes
+	// moving counts the leaders that are handing over.
+	moving int
+	// fetches is how many more replicas may fetch in this tick, if the node is short of CPU.
+	fetches int
+
+	// refilledAt is when the budget last was.
+	refilledAt clock.Mono
 
 	// These are reused.
 	facts keeper.Range
@@ -70,10 +84,17 @@ type Keeping struct {
 // Slot implements keeper.Scheduled.
 func (r *Replica) Slot() *keeper.Slot { return &r.Keeping.slot }
 
-// Poke has the keeper look at the replica in this turn.
+func (r *Replica) agenda() *keeper.Agenda[*Replica] {
+	if r.State.Desc.System() {
+		return &r.Set.schedule.system
+	}
+	return &r.Set.schedule.user
+}
+
+// Poke has the keeper look at the replica in this turn, or as soon as those before it allow.
 func (r *Replica) Poke() {
 	if !r.Closed {
-		r.Set.schedule.agenda.Set(r, r.Set.Loop.Now.Mono)
+		r.agenda().Hasten(r, r.Set.Loop.Now.Mono)
 	}
 }
 
@@ -92,7 +113,7 @@ func (r *Replica) awaitLeader() bool {
 	d, ok := keeper.AfterLeaderChange(r.State.Desc, r.Leader(), r.Keeping.BackoffUntil, s.schedule.nodes, s.Loop.Now.Mono)
 	if ok {
 		r.Keeping.Reason = d.Reason
-		s.schedule.agenda.Set(r, d.Next)
+		r.agenda().Set(r, d.Next)
 		r.watchGap()
 	}
 	return ok
@@ -121,22 +142,19 @@ func (s *Set) Review() {
 	plan, now := &s.schedule, s.Loop.Now.Mono
 	s.watchLeaders()
 	plan.budget.Elections = s.releaseCampaigns()
-	for pass := 0; ; pass++ {
+	for pass, room := 0, reviewsPerTurn; pass < reviewPasses; pass++ {
 		s.Loop.Host.Process()
-		if plan.agenda.Next() > now || pass == reviewPasses {
-			return
+		for plan.system.Next() <= now {
+			plan.due = append(plan.due, plan.system.Take().decide())
 		}
-		s.prefetchDue()
-		for plan.agenda.Next() <= now {
-			r := plan.agenda.Take()
-			r.releaseVote()
-			facts := r.facts()
-			d := keeper.Decide(facts, plan.nodes, now)
-			urgency := keeper.Urgency{System: facts.Desc.System(), Action: d.Action, Rank: d.Rank, Awaited: facts.HasCallers(), Load: facts.Load}
-			if d.Action == keeper.Renew {
-				urgency.Lapses = facts.Lapses
-			}
-			plan.due = append(plan.due, decided{r, d, urgency})
+		if room > 0 && plan.user.Next() <= now {
+			s.prefetchDue()
+		}
+		for ; room > 0 && plan.user.Next() <= now; room-- {
+			plan.due = append(plan.due, plan.user.Take().decide())
+		}
+		if len(plan.due) == 0 {
+			return
 		}
 		slices.SortStableFunc(plan.due, func(a, b decided) int { return a.urgency.Compare(b.urgency) })
 		for _, next := range plan.due {
@@ -145,6 +163,18 @@ func (s *Set) Review() {
 		clear(plan.due)
 		plan.due = plan.due[:0]
 	}
+	s.Loop.Host.Process()
+}
+
+func (r *Replica) decide() decided {
+	r.releaseVote()
+	facts := r.facts()
+	d := keeper.Decide(facts, r.Set.schedule.nodes, r.Set.Loop.Now.Mono)
+	urgency := keeper.Urgency{System: facts.Desc.System(), Action: d.Action, Rank: d.Rank, Awaited: facts.HasCallers(), Load: facts.Load}
+	if d.Action == keeper.Renew {
+		urgency.Lapses = facts.Lapses
+	}
+	return decided{r, d, urgency}
 }
 
 func (r *Replica) carryOut(d keeper.Decision, awaited bool) {
@@ -159,6 +189,9 @@ func (r *Replica) carryOut(d keeper.Decision, awaited bool) {
 	if !s.schedule.budget.Spend(d, r.State.Desc.System()) {
 		d.Action, d.Next = keeper.Wait, r.postpone(d, awaited)
 	}
+	if d.Fetch && !r.mayFetch() {
+		d.Fetch, d.Next = false, now.Add(fetchRecheck)
+	}
 	r.Keeping.Reason, r.Keeping.firstInLine = d.Reason, 0
 	r.enlist()
 	if r.LeaderState == nil && r.Keeping.Campaigns == 0 {
@@ -167,7 +200,7 @@ func (r *Replica) carryOut(d keeper.Decision, awaited bool) {
 	if held := r.Keeping.heldVote; held != nil {
 		r.Keeping.firstInLine, d.Next = held.request.From, min(d.Next, held.until)
 	}
-	s.schedule.agenda.Set(r, min(d.Next, r.expireProposals(d.Reason)))
+	r.agenda().Set(r, min(d.Next, r.expireProposals(d.Reason)))
 
 	switch d.Action {
 	case keeper.Wait:
@@ -178,7 +211,7 @@ func (r *Replica) carryOut(d keeper.Decision, awaited bool) {
 		r.ask()
 	case keeper.Acquire:
 		if r.acquire(); r.Acquiring() && len(r.parked) == 0 {
-			s.schedule.agenda.Set(r, d.Next) // Nothing is left to decide until the acquisition has applied.
+			r.agenda().Set(r, d.Next) // Nothing is left to decide until the acquisition has applied.
 		}
 	case keeper.Renew:
 		r.renew(consensus.Lazy)

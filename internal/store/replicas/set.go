@@ -69,13 +69,17 @@ func New(l *loop.Loop, peers *peer.Set, server *serve.Server, applier *apply.App
 // StartTick renews the allowances of a node that takes part.
 func (s *Set) StartTick() {
 	s.balance()
-	s.schedule.budget.Refill(s.Peers.Self.Leases)
-	if self := s.Peers.Node(s.Loop.Node); !self.Leaving && !self.Shedding {
+	s.schedule.budget.Refill(s.Peers.Self.Leases, s.Loop.Now.Mono.Sub(s.schedule.refilledAt))
+	s.schedule.refilledAt = s.Loop.Now.Mono
+	if !s.givingLeasesAway() {
 		// Each move is an election, and a region's worth at full speed can lag a cluster until it loses its leases.
-		s.schedule.budget.Moves = s.Peers.Self.Lag.Ration(s.schedule.budget.Moves)
+		// Lag shows that late, so the moves that have yet to finish use up the allowance too.
+		s.schedule.budget.Moves = max(s.Peers.Self.Lag.Ration(s.schedule.budget.Moves)-s.schedule.moving, 0)
 	}
 	s.refused.release(otherMoves, s.schedule.budget.Moves)
 	s.refused.release(balancingMoves, s.schedule.budget.Balances)
+	s.schedule.fetches = s.Peers.Self.Lag.Spare(fetchesPerTick)
+	s.refused.release(fetches, s.schedule.fetches)
 	s.elections.refill(s.electionLag(), s.outOfTouch())
 	if s.Peers.AwaitsPings() {
 		s.elections.left = minElections // Each needless campaign costs four other nodes some work.
@@ -83,9 +87,15 @@ func (s *Set) StartTick() {
 	s.RetryParked()
 }
 
+// givingLeasesAway reports whether the node's moves cannot wait. Nor then can the catching up of their targets.
+func (s *Set) givingLeasesAway() bool {
+	self := s.Peers.Node(s.Loop.Node)
+	return self.Leaving || self.Shedding
+}
+
 // Due returns when the keeper next has a replica to look at.
 func (s *Set) Due() clock.Mono {
-	return min(s.schedule.agenda.Next(), s.campaignsDue())
+	return min(s.schedule.system.Next(), s.schedule.user.Next(), s.campaignsDue())
 }
 
 // CloseAll closes every replica, and returns the requests that were waiting for any.
@@ -135,7 +145,7 @@ func (s *Set) Close(r *Replica) {
 	s.Index.remove(r)
 	s.roster.remove(r)
 	s.Peers.Share(r.State.Desc, -1)
-	s.schedule.agenda.Set(r, clock.Never)
+	r.agenda().Set(r, clock.Never)
 }
 
 // HearsSomeMajority is false in a region that is cut off, whose nodes still hear each other.

@@ -1,0 +1,67 @@
+package keeper
+
+import (
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+)
+
+func TestAStarvedLeaderWaitsALeaseLongerUnlessItHasARival(t *testing.T) {
+	for why, hinder := range map[Reason]func(s *scene, longer time.Duration){
+		DiskStalled: func(s *scene, longer time.Duration) { s.quiet(resignAfter+longer, 1) },
+		NoMajority:  func(s *scene, longer time.Duration) { s.quiet(resignAfter+longer, 2, 3, 4) },
+		Stuck: func(s *scene, longer time.Duration) {
+			s.Lapses, s.RenewAt = now.Add(-userTiming.Grace-longer), now.Add(-userTiming.Renew)
+		},
+	} {
+		for _, c := range []struct {
+			name      string
+			change    func(*scene)
+			stepsDown bool
+		}{
+			{"nearly a lease longer", func(s *scene) { hinder(s, userTiming.Lease-1) }, false},
+			{"a whole lease longer", func(s *scene) { hinder(s, userTiming.Lease) }, true},
+			{"with a rival", func(s *scene) { s.DoubtedAt = now }, true},
+			{"on a node that is leaving", func(s *scene) { s.nodes[1].Leaving = true }, true},
+			{"of a system range", func(s *scene) { s.Desc.Space = api.Space_SPACE_SYSTEM }, true},
+		} {
+			s := newScene(1, 1)
+			s.nodes[1].Starved = true
+			hinder(s, 0)
+			c.change(s)
+			switch d := s.decide(now); {
+			case c.stepsDown && (d.Action != StepDown || d.Reason != why):
+				t.Errorf("%s, %s: got %+v", why, c.name, d)
+			case !c.stepsDown && (d.Action == StepDown || d.Next <= now || d.Next > now.Add(retryEvery)):
+				t.Errorf("%s, %s: does not wait and look again: %+v", why, c.name, d)
+			}
+		}
+	}
+}
+
+func TestAStarvedFollowerWaitsALeaseLongerForALeaderThatItHears(t *testing.T) {
+	late := func(by time.Duration) func(*scene) {
+		return func(s *scene) {
+			s.nodes[2].Starved, s.Promised = true, now.Add(-userTiming.Grace-by)
+		}
+	}
+	checkDecisions(t, 2, 1, []decisionCase{
+		{"its renewal is late", late(userTiming.Lease - 1), Wait, Following, 0},
+		{"it is too late", late(userTiming.Lease), Campaign, Stuck, 0},
+		{"its node is silent", func(s *scene) { late(0)(s); s.quiet(time.Second, 1) }, Campaign, LeaderSilent, 0},
+	})
+}
+
+func TestAStarvedHolderLooksAtALaggingTargetOnlyWhenItRenews(t *testing.T) {
+	s := newScene(3, 3)
+	s.lagging, s.nodes[3].Starved = []ranges.ReplicaID{1, 2}, true
+	if d := s.decide(now); d.Reason != TargetLagging || d.Next != s.RenewAt {
+		t.Errorf("got %+v", d)
+	}
+	s.nodes[3].Shedding = true
+	if d := s.decide(now); d.Next != now.Add(retryEvery) {
+		t.Errorf("while it sheds leases: got %+v", d)
+	}
+}
