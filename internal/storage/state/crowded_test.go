@@ -41,12 +41,15 @@ func (d *sizedFS) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
 
 const crowdedKeys = 1500
 
-// crowded returns a store whose next compaction is out of level 0, and is larger than the room that it has.
+// crowdedSpare is to a write buffer of 1 MiB about as a node's is to its own.
+const crowdedSpare = 3 << 20
+
+// crowded returns a store that has three times the usual level 0, and only so much room to compact.
 // It deletes one key in every so many, and the function reports whether half of their space has come back.
-func crowded(t *testing.T, every int) (n *node, freed func() bool) {
-	const spare, size = 1 << 30, 16 << 10
+func crowded(t *testing.T, every int, room uint64) (n *node, freed func() bool) {
+	const size = 16 << 10
 	disk := &sizedFS{FS: vfs.NewMem()}
-	n = open(t, Options{FS: disk, Dir: "state", MemTableBytes: 1 << 20, SpareBytes: spare})
+	n = open(t, Options{FS: disk, Dir: "state", MemTableBytes: 1 << 20, SpareBytes: crowdedSpare})
 	st := n.create(1, "", "")
 	for i := range crowdedKeys {
 		n.write(st, request(id(now, i), put(merchant(i*707%crowdedKeys), noise(size))))
@@ -54,7 +57,7 @@ func crowded(t *testing.T, every int) (n *node, freed func() bool) {
 	must(t, n.Flush())
 	before, err := disk.used("state")
 	must(t, err)
-	disk.size.Store(before + spare + 1<<20)
+	disk.size.Store(before + crowdedSpare + room)
 	for i := 0; i < crowdedKeys; i += every {
 		n.write(st, request(id(now, crowdedKeys+i), &api.Op{Op: &api.Op_Delete{Delete: &api.Delete{Key: []byte(merchant(i))}}}))
 	}
@@ -66,7 +69,7 @@ func crowded(t *testing.T, every int) (n *node, freed func() bool) {
 }
 
 func TestDeletionsAreFlushedBesideACompactionThatFindsNoRoom(t *testing.T) {
-	n, _ := crowded(t, 100)
+	n, _ := crowded(t, 100, 1<<20)
 	flushes := n.db.Metrics().Flush.Count
 	must(t, n.FlushDeletions())
 	eventually(t, "the deletions have been flushed", func() bool { return n.db.Metrics().Flush.Count > flushes })
@@ -84,9 +87,9 @@ func TestARefusedCompactionGivesUpItsSpaceAtOnce(t *testing.T) {
 	})
 }
 
-func TestSomeDeletionsFreeSpaceBehindACompactionThatFindsNoRoom(t *testing.T) {
-	n, freed := crowded(t, 4)
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+// reclaimUntil calls Reclaim as a full node would.
+func reclaimUntil(t *testing.T, n *node, freed func() bool, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(t.Context(), patience)
 	defer cancel()
 	for ctx.Err() == nil && !freed() {
 		if err := n.Reclaim(ctx); ctx.Err() == nil && !errors.Is(err, syscall.ENOSPC) {
@@ -94,5 +97,15 @@ func TestSomeDeletionsFreeSpaceBehindACompactionThatFindsNoRoom(t *testing.T) {
 		}
 		time.Sleep(refusalPause)
 	}
-	known.Failure(t, "deletes-behind-a-large-compaction", ctx.Err())
+	return ctx.Err()
+}
+
+func TestSomeDeletionsFreeSpaceOnANodeThatHasJustBecomeFull(t *testing.T) {
+	n, freed := crowded(t, 4, (sparesInReserve-1)*crowdedSpare)
+	must(t, reclaimUntil(t, n, freed, 30*time.Second))
+}
+
+func TestSomeDeletionsFreeSpaceBehindACompactionThatFindsNoRoom(t *testing.T) {
+	n, freed := crowded(t, 4, 1<<20)
+	known.Failure(t, "deletes-behind-a-large-compaction", reclaimUntil(t, n, freed, 3*time.Second))
 }

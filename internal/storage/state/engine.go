@@ -78,6 +78,8 @@ type Engine struct {
 	inherited  inherited
 	tidiness   tidiness
 	loadBounds loadBounds
+	stripes    stripes
+	intake     intake
 	owners     owners
 
 	barrier      barrier
@@ -115,9 +117,10 @@ func Open(opts Options) (*Engine, error) {
 	opts.FS = barrierFS{opts.FS, &e.barrier}
 	e.options, e.bad.suspects = pebbleOptions(opts, e.suspect, &e.writeFailure), make(map[tableNumber]bool)
 	e.rows.commits, e.tails = &e.commits, tails{table: tailTable, rows: &e.rows}
-	e.loadBounds.leastBytes, e.options.Experimental.SpanPolicyFunc = opts.MemTableBytes/64, e.loadBounds.separateTables
+	e.loadBounds.leastBytes, e.options.Experimental.SpanPolicyFunc = opts.MemTableBytes/64, e.endTables
 	e.filters.engine, e.filters.maxBytes = e, opts.CacheBytes/filterShare
 	e.options.Cache, e.options.EventListener.FlushEnd = pebble.NewCache(e.options.CacheSize), e.flushes.flushed
+	e.stripes.bounds.Store(new([][]byte))
 	e.flushed <- 0
 	if err := e.open(); err != nil {
 		e.options.Cache.Unref()
@@ -132,6 +135,7 @@ func (e *Engine) load() error {
 	if err := e.checkFormat(); err != nil {
 		return err
 	}
+	e.findStripes()
 	return cmp.Or(withCursor(e.db, e.horizon.load), withCursor(e.db, e.forgotten.load), e.emptyStaging())
 }
 
@@ -171,6 +175,7 @@ func (e *Engine) commit(b *pebble.Batch) error {
 		return nil
 	}
 	defer e.commits.Add(1)
+	e.sampleKeys(b)
 	earlier := e.commits.Load()
 	if err := b.Commit(pebble.NoSync); err != nil {
 		return err

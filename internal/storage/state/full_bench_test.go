@@ -18,13 +18,14 @@ var (
 	fullPosts    = flag.Int("posts", 1_000_000, "the posts that fill BenchmarkFullStore's store, of about 750 bytes")
 	fullMemTable = flag.Int64("memtable-kib", 4<<10, "its write buffer, from which its levels follow")
 	fullCache    = flag.Int64("cache-kib", 12<<10, "its cache")
+	fullSpare    = flag.Uint64("spare-kib", 11<<10, "its SpareBytes, from which its stripes follow. With 0 it has none")
 )
 
 // BenchmarkFullStore is a scale model of a full node's engine: many levels, a long history for
 // each merchant, and far more data than cache. Run it with -benchtime 20000x.
 func BenchmarkFullStore(b *testing.B) {
 	const entriesEach, commitEvery = 250, 256
-	n := open(b, Options{FS: vfs.Default, Dir: b.TempDir(), CacheBytes: *fullCache << 10, MemTableBytes: *fullMemTable << 10})
+	n := open(b, Options{FS: vfs.Default, Dir: b.TempDir(), CacheBytes: *fullCache << 10, MemTableBytes: *fullMemTable << 10, SpareBytes: *fullSpare << 10})
 	st, seqs, text := n.create(1, "", ""), make([]int, *fullPosts/entriesEach), []byte(noise(1<<20))
 	// follow stores what a follower does for a post.
 	serial := 0

@@ -20,6 +20,8 @@ type Incoming struct {
 	small  []byte
 	tables *tableSet
 	staged bool
+	// admitted is its part of the engine's intake.
+	admitted int64
 
 	// last is the latest record's key, and extent the one that it is in.
 	last   []byte
@@ -66,9 +68,8 @@ func (in *Incoming) Stage() error {
 }
 
 func (in *Incoming) stageRecords(records []byte) error {
-	// A node whose log finds no room exits.
 	if !in.State.Desc.System() {
-		if err := in.engine.checkRoom(in.engine.spare); err != nil {
+		if err := in.admit(len(records)); err != nil {
 			return err
 		}
 	}
@@ -129,5 +130,6 @@ func (in *Incoming) Discard() {
 	if in.tables != nil {
 		in.tables.discard()
 	}
+	in.release()
 	in.small, in.tables, in.staged = nil, nil, false
 }

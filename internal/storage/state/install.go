@@ -29,6 +29,7 @@ func (in *Incoming) Install() error {
 	}
 	err := install()
 	if err == nil {
+		in.noteInstalled()
 		err = mend()
 	}
 	if err != nil {

@@ -6,8 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 )
 
@@ -51,17 +49,9 @@ func (b *loadBounds) note(st *replica.State) {
 	}
 }
 
-// separateTables adds the ranges' bounds to those of the function of that name.
-func (b *loadBounds) separateTables(first []byte) (pebble.SpanPolicy, []byte, error) {
-	policy, end, err := separateTables(first)
+// nearest is nearestBound for the ranges' bounds.
+func (b *loadBounds) nearest(first, end []byte) []byte {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	i, same := slices.BinarySearchFunc(b.keys, first, bytes.Compare)
-	if same {
-		i++
-	}
-	if i < len(b.keys) && (end == nil || bytes.Compare(b.keys[i], end) < 0) {
-		end = b.keys[i]
-	}
-	return policy, end, err
+	return nearestBound(b.keys, first, end)
 }

@@ -33,6 +33,8 @@ const (
 // of new writes, which a full node refuses. Deletions count once Pebble has flushed
 // and weighed them, which it does in the background, so the latest take another call.
 func (e *Engine) Reclaim(ctx context.Context) error {
+	// Even after a failure, since snapshots may as well have the room that compactions cannot use.
+	defer e.intake.installed.Add(-e.intake.installed.Load())
 	// Flush would outlast ctx on a disk with no room at all.
 	if _, err := e.db.AsyncFlush(); err != nil {
 		return err
@@ -168,7 +170,11 @@ type garbageHeap struct {
 }
 
 // garbageHeaps joins the tables that overlap, since one compaction serves them all.
-func garbageHeaps(tables []pebble.SSTableInfo) (heaps []garbageHeap) {
+func garbageHeaps(tables []pebble.SSTableInfo) []garbageHeap {
+	return joinOverlapping(tables, garbageUnder)
+}
+
+func joinOverlapping(tables []pebble.SSTableInfo, bytesOf func(*pebble.SSTableInfo) uint64) (heaps []garbageHeap) {
 	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
 	for _, t := range tables {
 		x := tableExtent(&t)
@@ -176,7 +182,7 @@ func garbageHeaps(tables []pebble.SSTableInfo) (heaps []garbageHeap) {
 			heaps = append(heaps, garbageHeap{extent: x})
 		}
 		last := &heaps[len(heaps)-1]
-		last.extent, last.bytes = last.with(x), last.bytes+garbageUnder(&t)
+		last.extent, last.bytes = last.with(x), last.bytes+bytesOf(&t)
 	}
 	return heaps
 }

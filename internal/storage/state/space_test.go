@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"errors"
 	"math/rand/v2"
 	"runtime"
@@ -12,7 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // gaugedFS reports whatever free space it is told to.
@@ -145,13 +145,23 @@ func TestASnapshotLeavesRoomToCompact(t *testing.T) {
 	from.fill(st, "k", 100)
 	fs := &gaugedFS{FS: vfs.NewMem()}
 	to := open(t, Options{FS: fs, Dir: "state", SpareBytes: spare})
-	fs.free.Store(spare)
-	var crowded error
-	switch _, err := to.install(from.snapshot(st)); {
-	case err == nil:
-		crowded = errors.New("it was given the last room that a compaction could have used")
-	case !errors.Is(err, syscall.ENOSPC):
-		t.Error(err)
+	want := func(when string, free uint64, want error) {
+		t.Helper()
+		fs.free.Store(free)
+		if _, err := to.install(from.snapshot(st)); !errors.Is(err, want) {
+			t.Errorf("%s: got %v, want %v", when, err, want)
+		}
 	}
-	known.Failure(t, "recover-fills-the-disk", crowded)
+	want("with ample room", sparesInReserve*spare, nil)
+	want("the first below the reserve", spare, nil)
+	want("the next", spare, syscall.ENOSPC)
+	want("the next, with room to compact", 2*spare, nil)
+	must(t, to.Reclaim(t.Context()))
+
+	other, err := to.Receive(bytes.NewReader(from.snapshot(st)))
+	must(t, err)
+	must(t, other.Stage())
+	want("beside one that is staged", spare, syscall.ENOSPC)
+	other.Discard()
+	want("once the replaced copies are freed", spare, nil)
 }

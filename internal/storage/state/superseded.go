@@ -12,8 +12,8 @@ import (
 )
 
 // sparesToBackfill is the free space below which the backfill waits for its old records to go, in
-// multiples of SpareBytes. For a node that is twice its reserve.
-const sparesToBackfill = 6
+// multiples of SpareBytes.
+const sparesToBackfill = 2 * sparesInReserve
 
 // superseded lists, oldest first, where BackfillChecksums has left old records beneath their rewritten copies.
 // Pebble counts only deletions as garbage, so its estimates leave those out.
