@@ -5,7 +5,6 @@ An audit by a model found marks that excused any failure of their test, and test
 | Test or mark | What now fails it | Measured |
 |---|---|---|
 | `majority-of-very-slow-disks` | No system lease in 10 s with one slow disk, or in 3 s once the disks are quick again | |
-| `recover-fills-the-disk` | Any error but a lack of room | |
 | `keepalive-on-slow-links` | A failed call. Only the loss of the connection after it is excused | |
 | `waits-after-a-reboot` | A wait that is not for proof, or that outlasts the other replicas' return | |
 | `two-frozen-machines` | A stale read 500 ms after the thaw | It is refused |

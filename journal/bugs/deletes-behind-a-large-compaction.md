@@ -1,6 +1,6 @@
 # Deleting every key freed nothing on full nodes
 
-**Found by** an independent check of clients' records and full disks, by a model. It is partly fixed, and open as `deletes-behind-a-large-compaction`.
+**Found by** an independent check of clients' records and full disks, by a model. It is fixed for a node that has just become full. The rest is open as `deletes-behind-a-large-compaction`.
 
 ## How it showed
 
@@ -21,11 +21,17 @@ and never came round to flush the later deletions, which would have made that co
 
 It costs a small flush every five seconds while keys are deleted on a full node.
 
+## The fix
+
+[Stripes](../stripes.md) bound the size of a compaction. Five disks of 600 MiB were filled, and every other key was deleted. Without stripes, three nodes were still full after 50 s.
+With them, all five had freed the space within 10 s, in both of two runs. The first of those had an earlier way of choosing the bounds.
+
 ## What is left
 
-Pebble need not take the newest tables into the compaction, and with only some keys deleted it may still not fit. A full fix has to bound the size of a compaction
-out of level 0. That would change how every node compacts, and was not tried.
+A stripe must still fit. It may have a sixth of the reserve, and more if level 0 is far behind, while compactions must leave a third. So a node that other files have taken down to about half of its reserve can still be stuck.
+No rule can end that altogether, since a compaction must write before it can delete. Tables that an earlier release wrote have no stripes until they have been compacted once.
 
 ## Tests
 
-All are in `internal/storage/state/crowded_test.go`. `TestSomeDeletionsFreeSpaceBehindACompactionThatFindsNoRoom` is expected to fail. That the node calls the flush was shown only on real processes.
+All are in `internal/storage/state/crowded_test.go`. `TestSomeDeletionsFreeSpaceOnANodeThatHasJustBecomeFull` fails without stripes.
+`TestSomeDeletionsFreeSpaceBehindACompactionThatFindsNoRoom` has a sixth of that room, and is expected to fail. That the node calls the flush was shown only on real processes.

@@ -1,6 +1,6 @@
 # `recover` fills a survivor's disk with the copies that it has replaced
 
-**Found by** an independent test of [the fix for full disks](recover-on-full-disks.md), by a model. It is open, as `recover-fills-the-disk`.
+**Found by** an independent test of [the fix for full disks](recover-on-full-disks.md), by a model.
 
 ## How it shows
 
@@ -24,10 +24,20 @@ Below the reserve, snapshots were rationed: one large one at a time, and a twelf
 
 So room to compact is not enough. In the third run the compaction kept failing with over 100 MiB to write in, for one replaced range of 10 MiB. The change was dropped.
 
-## What a fix would take
+## The fix
 
-A compaction whose size is bounded by the range that it frees, or a rebuild that keeps its source's keys in place and copies nothing.
+It takes two rules. [Stripes](../stripes.md) bound a compaction's size. And below the reserve, a snapshot must also leave as much room as the others have taken since the last `Reclaim`, up to a third of the reserve.
+So snapshots take half of the last room, and then wait until the copies that they replaced are gone. A lone snapshot is taken as before.
+
+| Two survivors with 247 MiB of data | Free | Result, one run each |
+|---|---|---|
+| Neither rule | 230 MiB | Gave up |
+| Stripes alone | 230 MiB | Gave up. One survivor had freed its copies, and the other had no room left to compact |
+| Both | 230 MiB | Finished in 15 s |
+| Both | 180 MiB | Finished in 21 s, and in 18 s with the final way of choosing stripes |
+
+**Cost.** Below two thirds of its reserve, a node may refuse a second snapshot until its next `Reclaim`, which comes every five seconds.
 
 ## Test
 
-`TestASnapshotLeavesRoomToCompact` in `internal/storage/state` is expected to fail. It shows the shared limit, and not a whole recovery.
+`TestASnapshotLeavesRoomToCompact` in `internal/storage/state`. Its marked version wanted even a lone snapshot refused at a third of the reserve, which `TestASnapshotSparesTheLog` forbids.
