@@ -82,7 +82,7 @@ func readRevocations(dir string) (keys []backup.Revoked, _ error) {
 }
 
 // laterRevocations returns the revocations that a backup lacks, from the admin's own folder and the
-// named ones. Only the admin's own may be missing, as it is until that admin has revoked something.
+// named ones. Only the admin's own may be missing or empty, as it is until that admin has revoked something.
 func laterRevocations(cmd *cobra.Command, certsDir string, dirs []string, inBackup []backup.Revoked) (later []backup.Revoked, _ error) {
 	own := filepath.Join(certsDir, revokedDir)
 	if _, err := os.Lstat(own); certsDir != "" && !errors.Is(err, fs.ErrNotExist) {
@@ -94,6 +94,9 @@ func laterRevocations(cmd *cobra.Command, certsDir string, dirs []string, inBack
 	}
 	for _, dir := range dirs {
 		saved, err := readRevocations(dir)
+		if err == nil && len(saved) == 0 && dir != own {
+			err = fmt.Errorf("%q has none: name the folder %q inside that admin's certificate directory", dir, revokedDir)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("reading the saved revocations: %w", err)
 		}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
@@ -34,6 +35,9 @@ func TestARestoreMergesSavedRevocationsAndStopsAtAnyThatItCannotRead(t *testing.
 	if _, err := laterRevocations(cmd, certsDir, []string{filepath.Join(other, "mistyped")}, nil); err == nil {
 		t.Error("a missing folder was passed over")
 	}
+	if _, err := laterRevocations(cmd, t.TempDir(), []string{certsDir}, nil); err == nil {
+		t.Error("another admin's certificate directory was taken for a folder with no revocations")
+	}
 	if err := os.WriteFile(filepath.Join(own, "cut.json"), []byte(`{"key":"AA=="}`), 0o600); err != nil {
 		t.Fatal(err)
 	}
@@ -51,8 +55,15 @@ func TestARestoreDoesNotDropAnotherAdminsRevocations(t *testing.T) {
 	if later, err := laterRevocations(cmd, revoker, nil, nil); err != nil || len(later) != 1 {
 		t.Fatalf("the admin who revoked the key got %v, %v", later, err)
 	}
+	if later, err := laterRevocations(cmd, restorer, []string{filepath.Join(revoker, revokedDir)}, nil); err != nil || len(later) != 1 {
+		t.Fatalf("another admin who names that folder got %v, %v", later, err)
+	}
 	var bug error
-	if later, err := laterRevocations(cmd, restorer, nil, nil); err == nil && len(later) == 0 {
+	var said strings.Builder
+	cmd.SetErr(&said)
+	if later, err := laterRevocations(cmd, restorer, nil, nil); err != nil || !strings.Contains(said.String(), "--revoked") {
+		t.Errorf("another admin was told %q, %v", said.String(), err)
+	} else if len(later) == 0 {
 		bug = errors.New("another admin's restore goes ahead without the revocation")
 	}
 	known.Failure(t, "restore-readmits-keys", bug)

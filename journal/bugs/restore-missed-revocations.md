@@ -9,6 +9,15 @@
 
 A segment first was to name the list's number. But a follower that saves a lost list again may give it a lower one. A count never falls, since no revocation is undone.
 
+A later independent test, by a model, found two more.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| `restore --revoked` named another admin's certificate directory, and not the folder inside it. It read nothing and exited with 0, and the revoked client wrote | Files other than revocations are passed over | A named folder with no revocation is an error |
+| With the last list cut short, every restore failed, even with `--partial` | Only a missing list counted as lost | So does a damaged one |
+
+`TestARestoreMergesSavedRevocationsAndStopsAtAnyThatItCannotRead` and `TestADamagedLastListOfRevocationsCountsAsLost` show them.
+
 **Limit.** A list that was saved after the last segment can be lost unnoticed, as the last segments themselves can.
 
 **Tests.** `TestTheLossOfTheLastListOfRevocationsShows` and `TestARepeatedRestoreRevokesWhatTheClusterLacks`.

@@ -162,6 +162,9 @@ func TestAClientRefusesANodesRevokedKey(t *testing.T) {
 	node, leaked, app := issue(t, ca, Node), issue(t, ca, Node), issue(t, ca, Client)
 	node.SetRevoked(map[auth.KeyID]bool{leaked.Key(): true})
 	expect(t, handshake(app.Dialing(), node.Serving(Client)), "")
+	if handshake(node.Dialing(), leaked.Serving(Node)) == nil {
+		t.Error("a node that knows of the revocation accepts that server")
+	}
 	var bug error
 	if handshake(app.Dialing(), leaked.Serving(Client)) == nil {
 		bug = errors.New("the client accepts a server whose key has been revoked")

@@ -319,6 +319,11 @@ func TestACallerCannotBuryItsOwnDelete(t *testing.T) {
 		if total != burst {
 			t.Errorf("the log counts %d deletes", total)
 		}
+		for _, i := range []int{0, burst - 1} {
+			if !slices.ContainsFunc(got, func(r *api.AuditRecord) bool { return strings.HasPrefix(r.Detail, deletion("flooder", i).Detail+`"`) }) {
+				t.Errorf("delete %d, at an end of the burst, is only counted", i)
+			}
+		}
 		var bug error
 		if !slices.ContainsFunc(got, func(r *api.AuditRecord) bool { return r.Detail == deletion("flooder", burst/2).Detail }) {
 			bug = errors.New("the delete in the middle of the burst is only counted")

@@ -85,6 +85,18 @@ func TestAShorterListOfRevocationsDoesNotReplaceALongerOne(t *testing.T) {
 	}
 }
 
+func TestADamagedLastListOfRevocationsCountsAsLost(t *testing.T) {
+	s := newSketch(t)
+	s.check(putDocument(t.Context(), s.events(), fmt.Sprintf(revokedFormat, 1), []Revoked{{Key: []byte("a")}}))
+	s.check(s.events().Put(t.Context(), fmt.Sprintf(revokedFormat, 2), nil))
+	v, err := s.VerifyAt(t.Context(), time.Unix(80, 0), patient, new(Progress))
+	s.check(err)
+	defer v.Close()
+	if !v.LostRevocations || len(v.Revoked) != 1 {
+		t.Errorf("it revokes %v, and says that some are lost: %t", v.Revoked, v.LostRevocations)
+	}
+}
+
 func TestAListOfRevocationsThatIsLostIsSavedAgain(t *testing.T) {
 	s, opts := newSketch(t), patient
 	opts.Addrs = []string{describer{revoked: "a"}.serve(t)}

@@ -26,7 +26,7 @@ type Verified struct {
 	// Undecided has the share's open parts whose outcomes only the missing ranges know. Their groups count
 	// as lost. If it is cleared, they are restored without those parts.
 	Undecided []*txn.Record
-	// LostRevocations means that a continuous backup once listed more certificates than Revoked has.
+	// LostRevocations means that a continuous backup once listed more certificates than Revoked has, or that its last list is damaged.
 	LostRevocations bool
 
 	store objects.Store
