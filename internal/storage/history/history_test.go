@@ -158,7 +158,7 @@ func openFailing() (*Log, *atomic.Bool) {
 }
 
 func TestAFullOrFailingDiskLeavesTheTailAndLaterAGap(t *testing.T) {
-	const last = maxMemory>>20 + 10
+	const last = maxPostponed>>20 + 4
 	for name, firstKept := range map[string]clock.Timestamp{"full": last + 1, "failing": last + 2 - maxPostponed>>20} {
 		l, failing := openFailing()
 		if failing.Store(name == "failing"); name == "full" {
