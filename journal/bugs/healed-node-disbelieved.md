@@ -48,5 +48,5 @@ split and leases move. No seed broke a limit.
 | Links that lose 5% of frames | 64 | 4.26 s | 2.95 s |
 
 So a needed voter that loses 5% of its frames leaves a system range almost none of its 3 s to spare, and more seeds would probably pass that limit.
-We have not traced where the time goes. The test in the repository has the restart, the slow disk, the links of 77 KB/s and the delay.
+A later 160 seeds all kept the limit, but one only just. In the three slowest that we read, elections and commits were repeated for lost frames, which TCP would have sent again sooner. The test in the repository has the restart, the slow disk, the links of 77 KB/s and the delay.
 To repeat the last row, add `link(harm{loss: 0.05})` to its table and pass `-script-seeds 64`.

@@ -1,6 +1,6 @@
 # A lease was offered every six seconds to a replica that could not take it
 
-**Found by** an independent check of clients' recorded requests, by a model, which once saw leases go back and forth across a partial cut. A search of the simulation found the cause.
+**Found by** an independent check of clients' recorded requests, by a model, which once saw leases go back and forth across a partial cut. A search of the simulation found the cause. Meanwhile an independent test of cut links, by a model, found it on real processes: half of a region's leases were still away after 75 s.
 
 ## How it showed
 
@@ -30,4 +30,4 @@ After the links heal, the leases can go home up to 8 s later.
 
 ## Test
 
-`TestLeasesComeToRestWhileLinksStayCut` in the simulation fails without the fix. With it, the four patterns and 500 fresh ones came to rest.
+`TestLeasesComeToRestWhileLinksStayCut` in the simulation fails without the fix. With it, the four patterns and 500 fresh ones came to rest. The independent test's script had every lease home in 9 s.

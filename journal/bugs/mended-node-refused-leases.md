@@ -1,6 +1,6 @@
 # A node that had been mended refused leases for up to eight minutes
 
-**Found by** a reading of the code against the promises, by a model.
+**Found by** a reading of the code against the promises, by a model. An independent test, by a model, then throttled a node four times, and it took leases again after 16, 31, 61 and 121 s.
 
 ## How it showed
 
@@ -27,4 +27,4 @@ An outside check had once reported leases home after 64.6 s, and we suspected th
 
 ## Test
 
-`TestANodeThatHasOftenRelapsedTakesLeasesInTimeForThemToBeHome` in `health`.
+`TestANodeThatHasOftenRelapsedTakesLeasesInTimeForThemToBeHome` in `health`. The independent test's script now gives 16, 31, 33 and 33 s.

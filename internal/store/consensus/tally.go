@@ -38,6 +38,8 @@ type ack struct {
 // count steps a message from a replica, which may be this one, whose node makes the given claim.
 func (g *Group) count(m pb.Message, claim proof.Claim, priority Priority) {
 	switch {
+	case m.Reject && m.Type == pb.MsgPreVoteResp && m.Term <= g.standing.Term:
+		// It may answer a pre-vote from before the log grew, and Raft would then ignore that voter's grant.
 	case m.Reject:
 		g.step(m, priority)
 	case m.Type == pb.MsgAppResp && g.Leading() && m.Term == g.standing.Term:

@@ -89,8 +89,8 @@ func (s *Set) campaignsDue() clock.Mono {
 func (r *Replica) campaign(rank int) {
 	s, k := r.Set, &r.Keeping
 	attempts := k.Campaigns
-	if k.Reason == keeper.AwaitingProof && r.State.Desc.System() {
-		// This campaign lacks a quorum. One may return at any moment, and the range then has 3 s to find a holder.
+	if r.State.Desc.System() {
+		// Whatever has made its campaigns fail may end at any moment, and the range then has 3 s to find a holder.
 		attempts = min(attempts, fruitlessCampaigns-1)
 	}
 	k.BackoffUntil = s.Loop.Now.Mono.Add(keeper.Backoff(attempts, s.Loop.Random.Float64()) + r.electionExtension())
