@@ -1,6 +1,6 @@
 # A node that restarts beside two paused peers is late for the system ranges
 
-**Found as** the cost of an earlier fix, by a model. It is open, as `restart-beside-silent-peers`.
+**Found as** the cost of an earlier fix, by a model. Proved replicas ended it for a cluster whose upgrade from 0.2 is final. Until then it is open, as `restart-beside-silent-peers`.
 
 ## How it shows
 
@@ -26,4 +26,4 @@ None of these was built.
 
 ## Test
 
-`TestANodeThatRestartsBesideTwoPausedOnesCompletesAMajorityInTime` in `test/faults`.
+`TestANodeThatRestartsBesideTwoPausedOnesCompletesAMajorityInTime` in `test/faults` passes. Its twin for an upgrade is marked, and took 3.3 to 3.6 s in three runs. It fails at 10 s.
