@@ -33,4 +33,4 @@ A system range's replica that cannot win asks for pre-votes about once a second,
 
 ## Test
 
-`TestTheOnlySuccessorTakesASystemRangeInTimeThoughItHasLongCampaigned` in the simulation. The worst of 80 seeds is now 2.3 s.
+`TestTheOnlySuccessorTakesASystemRangeInTimeThoughItHasLongCampaigned` in the simulation. The worst of 80 seeds is now 2.3 s. The independent test's script, at 390 ms, took at most 2.5 s in ten trials.
