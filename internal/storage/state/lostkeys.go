@@ -16,10 +16,6 @@ import (
 // This file is about the keys that a whole range has lost: replica.State.Lost. Those that
 // only this node cannot read, and that its peers can give back, are in losses.go.
 
-// maxLostBytes bounds the spans that a recovery lists one by one, since they are saved with the
-// range's progress after every write. It holds about a thousand spans of a ledger's keys.
-const maxLostBytes = 64 << 10
-
 // changeLoss evaluates an import that marks keys as lost, or as lost no longer, as far as the
 // range goes. Repeating it changes nothing, so the request's ID is not kept.
 func (e *Evaluator) changeLoss(r *reader, in *api.Import, now clock.Wall, out *Evaluation) error {
@@ -72,7 +68,7 @@ func (e *Evaluator) refill(r *reader, span keys.Span, kvs []*api.KeyValue, resul
 		if _, wanted := lost.Find(kv.Key); !wanted {
 			continue
 		}
-		// A span that stands for many small ones has sound keys between them.
+		// Release 0.3 marked many small spans as one, which has sound keys between them.
 		kept, err := pendingView{&r.view, &e.pending}.Get(kv.Key)
 		if err != nil {
 			return err
@@ -87,13 +83,10 @@ func (e *Evaluator) refill(r *reader, span keys.Span, kvs []*api.KeyValue, resul
 	return nil
 }
 
-// MarkLost makes the staged range refuse the keys in the given spans.
+// MarkLost makes the staged range refuse the keys in the given spans. However many those are, it must
+// mark no key between them: a refill would take one that has been deleted for lost, and bring it back.
 func (in *Incoming) MarkLost(spans []keys.Span) {
-	lost := keys.NewSet(append(in.State.Lost.Spans(), spans...)...)
-	if all := lost.Spans(); len(lost.Append(nil)) > maxLostBytes {
-		lost = keys.NewSet(keys.Span{Start: all[0].Start, End: all[len(all)-1].End})
-	}
-	in.State.Lost = lost
+	in.State.Lost = keys.NewSet(append(in.State.Lost.Spans(), spans...)...)
 }
 
 // span is the inverse of dataExtent.

@@ -133,7 +133,7 @@ func ReadSnapshot(from io.Reader, visit func(*api.KeyValue) error) (Header, erro
 	return header, err
 }
 
-// gzipMagic cannot begin a chunk, whose length would then be far above maxChunkBytes.
+// gzipMagic cannot begin a chunk, whose length would then be far above maxHeaderBytes.
 const gzipMagic = "\x1f\x8b"
 
 // unpacked also takes the files of releases before 0.4, which are not compressed.

@@ -1,7 +1,9 @@
 package state
 
 import (
+	"bytes"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -64,16 +66,20 @@ func TestRescueDropsOnlyTheKeysThatAreLost(t *testing.T) {
 	}
 }
 
-func TestTooManyLostSpansBecomeOne(t *testing.T) {
-	var spans []keys.Span
-	for i := range 5000 {
-		spans = append(spans, keys.GroupSpan([]byte(merchant(i))))
-	}
-	for count, want := range map[int]int{1000: 1000, 5000: 1} {
-		in := new(Incoming)
-		in.MarkLost(spans[:count])
-		if got := in.State.Lost.Spans(); len(got) != want || !in.State.Lost.Within(spans[count-1]).Equal(keys.NewSet(spans[count-1])) {
-			t.Errorf("%d spans became %d", count, len(got))
+// A key between two spans may have been deleted since a backup, which must then not bring it back.
+func TestAnyNumberOfLostSpansStayApart(t *testing.T) {
+	for count, padding := range map[int]int{5000: 0, 1100: 4000} {
+		var spans []keys.Span
+		for i := range count {
+			spans = append(spans, keys.GroupSpan([]byte(strings.Repeat("x", padding)+merchant(i))))
+		}
+		c := newCopy(t, small)
+		in := c.Assemble(*c.st, 7)
+		if in.MarkLost(spans); !in.State.Lost.Equal(keys.NewSet(spans...)) {
+			t.Fatalf("%d spans became %d", count, len(in.State.Lost.Spans()))
+		}
+		if sent, err := newNode(t).Receive(bytes.NewReader(c.snapshot(&in.State))); err != nil || !sent.State.Lost.Equal(in.State.Lost) {
+			t.Errorf("a snapshot does not carry %d spans: %v", count, err)
 		}
 	}
 }

@@ -23,6 +23,8 @@ const (
 	chunkBytes = 64 << 10
 	// maxChunkBytes leaves ample room for the largest record, a request's response.
 	maxChunkBytes = chunkBytes + 2*batch.MaxResultBytes
+	// maxHeaderBytes leaves room for as many spans of lost keys as one message of a recovery can name.
+	maxHeaderBytes = maxChunkBytes + 64<<20
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -66,18 +68,23 @@ func (w *chunkWriter) finish() {
 // chunkReader reads no further than the chunk that it returns.
 type chunkReader struct {
 	from io.Reader
-	buf  []byte
-	sum  uint32
+	// buf is nil until the header is read.
+	buf []byte
+	sum uint32
 }
 
 // next returns a verified body, which lasts until the next call.
 func (r *chunkReader) next() ([]byte, error) {
+	limit := uint32(maxChunkBytes)
+	if r.buf == nil {
+		limit = maxHeaderBytes
+	}
 	head, err := r.read(chunkHeadLen)
 	if err != nil {
 		return nil, err
 	}
 	size, sum := binary.BigEndian.Uint32(head), binary.BigEndian.Uint32(head[4:])
-	if size > maxChunkBytes {
+	if size > limit {
 		return nil, fmt.Errorf("%w: a chunk of %d bytes", ErrCorrupt, size)
 	}
 	body, err := r.read(int(size))
