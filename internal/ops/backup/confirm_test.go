@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
@@ -27,7 +28,7 @@ type pinnedNode struct {
 	piece    Piece
 }
 
-func pinValue(t *testing.T, value string) *pinnedNode {
+func pinValue(t *testing.T, value string, lost ...keys.Span) *pinnedNode {
 	engine, err := state.Open(state.Options{FS: vfs.NewMem(), Dir: "state", CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
 	if err != nil {
 		t.Fatal(err)
@@ -36,7 +37,7 @@ func pinValue(t *testing.T, value string) *pinnedNode {
 	w.Put(api.Space_SPACE_USER, []byte("balance"), []byte(value), 1)
 	var frame bytes.Buffer
 	err = errors.Join(w.Commit(), compress(&frame, func(to io.Writer) error {
-		_, err := engine.Export(&replica.State{Desc: &ranges.Descriptor{Space: api.Space_SPACE_USER}}).WriteTo(to)
+		_, err := engine.Export(&replica.State{Desc: &ranges.Descriptor{Space: api.Space_SPACE_USER}, Lost: keys.NewSet(lost...)}).WriteTo(to)
 		return err
 	}), engine.Close())
 	if n.exported = frame.Bytes(); err == nil {

@@ -43,6 +43,8 @@ type follower struct {
 	spoiled atomic.Int64
 	// revoked is how many certificates are in the last list that was saved.
 	revoked atomic.Int64
+	// pruneDue asks for the backup to be pruned.
+	pruneDue atomic.Bool
 	// stopping makes every mark end a segment.
 	stopping atomic.Bool
 }
@@ -85,6 +87,7 @@ func Follow(ctx context.Context, location string, opts FollowOptions) (Stopped, 
 	}
 	if opts.Shard.Index == 0 {
 		repeat("taking a base", (&baseTaker{follower: f, waiting: rate.Sometimes{Interval: 10 * time.Second}}).tend)
+		repeat("deleting what is no longer needed", f.pruneIfDue)
 		repeat("looking for lost files", (&inventory{follower: f}).take)
 		repeat("reporting the backup's age", (&ageReporter{follower: f}).report)
 		repeat("saving the revoked certificates", revoked.save)

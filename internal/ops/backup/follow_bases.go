@@ -43,11 +43,11 @@ func (f *follower) takeShare(ctx context.Context, number int) (*Manifest, error)
 	return take(ctx, f.store.Folder(baseName(number)), opts, new(Progress))
 }
 
-// baseTaker is shard 0's part. It decides when a base is due, and what may be deleted.
+// baseTaker is shard 0's part. It decides when a base is due, and when to prune.
 type baseTaker struct {
 	*follower
 	latest base
-	// pruned is the number of the latest base when the backup was last pruned.
+	// pruned is the number of the latest base when pruning last fell due.
 	pruned    int
 	pause     time.Duration
 	notBefore time.Time
@@ -64,11 +64,8 @@ func (t *baseTaker) tend(ctx context.Context) error {
 	}
 	switch due := !t.leadsToPresent(t.latest, events) || time.Since(t.latest.Began) >= t.opts.BaseEvery; {
 	case t.pruned != t.latest.Number:
-		// A failure waits for the next base. The credentials may have no right to delete.
 		t.pruned = t.latest.Number
-		if err := t.prune(ctx, events, t.cluster.earliestPresent(ctx)); err != nil && ctx.Err() == nil {
-			t.opts.Logger.Warn("cannot delete what the backup no longer needs", "error", err)
-		}
+		t.pruneDue.Store(true)
 	case !due:
 		t.dueAt = nil
 	case time.Now().After(t.notBefore):

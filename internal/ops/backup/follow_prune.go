@@ -10,6 +10,24 @@ import (
 	"tallybrook.example/leasekeeper/internal/storage/objects"
 )
 
+// pruneIfDue has a goroutine of its own, since it may read a whole base at the backup's rate. After a
+// gap in the log, no time can be restored until the next base, so that must not wait.
+func (f *follower) pruneIfDue(ctx context.Context) error {
+	if !f.pruneDue.Swap(false) {
+		return nil
+	}
+	events, err := f.readCatalog(ctx)
+	if err != nil {
+		f.pruneDue.Store(true)
+		return err
+	}
+	// A failure waits for the next base. The credentials may have no right to delete.
+	if err := f.prune(ctx, events, f.cluster.earliestPresent(ctx)); err != nil && ctx.Err() == nil {
+		f.opts.Logger.Warn("cannot delete what the backup no longer needs", "error", err)
+	}
+	return nil
+}
+
 // prune deletes what is left of bases that never finished, and all that only times before Keep need.
 func (f *follower) prune(ctx context.Context, events catalog, now time.Time) error {
 	oldest, err := f.oldestNeeded(ctx, now)
@@ -39,6 +57,7 @@ func (f *follower) prune(ctx context.Context, events catalog, now time.Time) err
 
 // oldestNeeded returns the newest base that a restore could have used Keep ago, and still can. It is zero if there is none.
 // To be finished is not enough, since the log may never pass the base, and any of its bytes may have been damaged.
+// Nor may it lack keys that an earlier base has. That base and its log may be all that is left of them.
 func (f *follower) oldestNeeded(ctx context.Context, now time.Time) (base, error) {
 	if f.opts.Keep == 0 {
 		return base{}, nil
@@ -55,13 +74,47 @@ func (f *follower) oldestNeeded(ctx context.Context, now time.Time) (base, error
 		if i == 0 {
 			return r.base, nil // It takes the place of no other.
 		}
-		_, err := s.checkBase(ctx, r.base, Options{Parallel: f.opts.Parallel}, new(Progress))
+		holder, err := s.holderOfLostKeys(ctx, i)
+		if err != nil {
+			return base{}, err
+		} else if holder != 0 {
+			f.opts.Logger.Warn("a base lacks keys that the cluster had lost, so an earlier one that has them is kept", "base", r.base.Number, "earlier", holder)
+			continue
+		}
+		_, err = s.checkBase(ctx, r.base, Options{Parallel: f.opts.Parallel}, newMeter(f.opts.BytesPerSecond, new(Progress)))
 		if err == nil || ctx.Err() != nil || mayPass(err) {
 			return r.base, err
 		}
 		f.opts.Logger.Error("a base is damaged, so the one before it is kept", "base", r.base.Number, "reason", err)
 	}
 	return base{}, nil
+}
+
+// holderOfLostKeys returns the number of a base before that of s.reaches[i] which knows keys that this one lacks, or zero.
+func (s *survey) holderOfLostKeys(ctx context.Context, i int) (int, error) {
+	later, err := s.manifestOf(ctx, s.reaches[i].base)
+	if later == nil || later.Lost() == nil {
+		return 0, err
+	}
+	for _, r := range s.reaches[:i] {
+		if earlier, err := s.manifestOf(ctx, r.base); err != nil {
+			return 0, err
+		} else if earlier != nil && earlier.Knows(later.Lost()) != nil {
+			return r.base.Number, nil
+		}
+	}
+	return 0, nil
+}
+
+// manifestOf returns a base of which nothing else has been read, or nil if no restore could read its manifest.
+func (s *survey) manifestOf(ctx context.Context, b base) (*Verified, error) {
+	switch m, err := loadManifest(ctx, s.store.Folder(baseName(b.Number))); {
+	case err == nil:
+		return &Verified{Manifest: m}, nil
+	case ctx.Err() != nil || mayPass(err):
+		return nil, err
+	}
+	return nil, nil
 }
 
 // earliestPresent goes by this machine's clock or the nodes', so that one which is ahead makes nothing look old.

@@ -81,12 +81,12 @@ func mayPass(err error) bool {
 }
 
 // checkBase reads every byte of a base, or of the share of opts.Shard.
-func (s *survey) checkBase(ctx context.Context, b base, opts Options, progress *Progress) (*Verified, error) {
+func (s *survey) checkBase(ctx context.Context, b base, opts Options, meter meter) (*Verified, error) {
 	v, err := s.openBase(ctx, b, opts.Shard)
 	if err != nil {
 		return nil, err
 	}
-	return v, v.checkPieces(ctx, opts, progress)
+	return v, v.checkPieces(ctx, opts, meter)
 }
 
 func (s *survey) checkReach(ctx context.Context, i int, opts Options, progress *Progress) error {
@@ -94,7 +94,7 @@ func (s *survey) checkReach(ctx context.Context, i int, opts Options, progress *
 	if r.damage != nil {
 		return r.damage
 	}
-	v, err := s.checkBase(ctx, r.base, opts, progress)
+	v, err := s.checkBase(ctx, r.base, opts, newMeter(0, progress))
 	if err != nil {
 		return err
 	}
@@ -175,7 +175,7 @@ func (s *survey) verifyFrom(ctx context.Context, r *reach, moment time.Time, opt
 		return s.gather(ctx, v, h, span, cut, progress)
 	})
 	if err == nil {
-		err = v.checkPieces(ctx, opts, progress)
+		err = v.checkPieces(ctx, opts, newMeter(0, progress))
 	}
 	if err != nil {
 		return nil, errors.Join(err, v.Close())

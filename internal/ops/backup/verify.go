@@ -95,7 +95,7 @@ func unusable(ctx context.Context, err error) error {
 func verify(ctx context.Context, store objects.Store, opts Options, progress *Progress) (*Verified, error) {
 	v, err := openShare(ctx, store, opts.Shard)
 	if err == nil {
-		err = v.checkPieces(ctx, opts, progress)
+		err = v.checkPieces(ctx, opts, newMeter(0, progress))
 	}
 	if err == nil {
 		err = v.findUndecided(ctx, opts)
@@ -136,13 +136,12 @@ func (m *Manifest) checkFilesExist(ctx context.Context, store objects.Store) err
 	return err
 }
 
-func (v *Verified) checkPieces(ctx context.Context, opts Options, progress *Progress) error {
-	progress.InLog.Store(false)
-	unpaced := newMeter(0, progress)
-	return spread(ctx, cmp.Or(opts.Parallel, leastParallel), len(v.share), progress, func(ctx context.Context, _, i int) error {
+func (v *Verified) checkPieces(ctx context.Context, opts Options, meter meter) error {
+	meter.progress.InLog.Store(false)
+	return spread(ctx, cmp.Or(opts.Parallel, leastParallel), len(v.share), meter.progress, func(ctx context.Context, _, i int) error {
 		var count int64
 		defer func() { v.counted.Add(count) }()
-		return v.read(ctx, i, v.seals[i].record, unpaced, func(kv *api.KeyValue) error {
+		return v.read(ctx, i, v.seals[i].record, meter, func(kv *api.KeyValue) error {
 			if len(kv.Key) > 0 {
 				count++
 			}
