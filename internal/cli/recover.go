@@ -144,13 +144,15 @@ type lostRange struct {
 	Forked   bool       `json:"two_histories,omitempty"`
 	Complete bool       `json:"complete"`
 	Damaged  []spanRow  `json:"damaged,omitempty"`
+	// LostIDs means that the source lacks some request IDs, and so maybe the records of transactions.
+	LostIDs bool `json:"lost_request_ids,omitempty"`
 }
 
 func newLostRange(r *recovery.Rebuild) lostRange {
 	row := lostRange{Range: r.Desc.ID, System: r.Desc.System(), spanRow: newSpanRows(r.Desc.Span)[0], Others: []survivor{}, Older: r.Older, Forked: r.Forked, Complete: r.Complete, Damaged: newSpanRows(r.Damaged...)}
 	for _, c := range r.Copies {
 		if c == r.Source {
-			row.Newest = new(newSurvivor(c))
+			row.Newest, row.LostIDs = new(newSurvivor(c)), c.GetLostRequestIds()
 		} else {
 			row.Others = append(row.Others, newSurvivor(c))
 		}
@@ -275,6 +277,9 @@ func (r lostRange) loss() string {
 	}
 	if len(r.Damaged) > 0 {
 		loss += ", but for certain the damaged keys in " + join(r.Damaged, " and ", spanRow.String)
+	}
+	if r.LostIDs {
+		loss += "; also its part of any transaction that was unfinished, since their records may be damaged"
 	}
 	return loss
 }

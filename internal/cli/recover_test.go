@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/ops/recovery"
 )
 
@@ -30,5 +31,16 @@ func TestAPlanAdvisesNoLostNodesWhileOneMayYetAnswer(t *testing.T) {
 func TestAPlanDoesNotDateALossInTheFuture(t *testing.T) {
 	if got := (lostRange{Newest: &survivor{Heard: time.Now().Add(time.Hour)}}).loss(); got != "any write" {
 		t.Errorf("the range may lose %q", got)
+	}
+}
+
+// A transfer is acknowledged while its legs are still only in such records.
+func TestAPlanSaysThatLostRequestIDsMayCostTransactions(t *testing.T) {
+	for _, lost := range []bool{false, true} {
+		held := &recovery.Copy{Host: &recovery.Host{}, RangeCopy: &api.RangeCopy{LostRequestIds: lost}}
+		row := newLostRange(&recovery.Rebuild{Desc: new(ranges.Descriptor), Source: held, Copies: []*recovery.Copy{held}, Complete: true})
+		if got := row.loss(); strings.Contains(got, "transaction") != lost {
+			t.Errorf("a copy that has lost IDs (%t) may lose %q", lost, got)
+		}
 	}
 }

@@ -134,6 +134,10 @@ func TestWhichRangesAreRebuiltAndFromWhat(t *testing.T) {
 		})}, want: `9 ["", "a") on 1 2; new ["a", "b") on 2 1; new ["b", end) on 1 2`},
 		{name: "an older copy stands in where the newest is damaged", answering: []uint32{1, 2}, copies: []held{with(whole(1, 2, 9), stranded), whole(2, 2, 5)},
 			want: `9 ["", "a") on 1 2; new ["a", "b") on 2 1 older; new ["b", end) on 1 2`},
+		{name: "of equal copies the one with its request IDs and transactions wins", answering: []uint32{1, 2},
+			copies: []held{with(whole(1, 2, 5), withoutIDs), whole(2, 2, 5)}, want: `9 ["", end) on 2 1`},
+		{name: "wherever it has its keys", answering: []uint32{1, 2},
+			copies: []held{with(whole(1, 2, 5), withoutIDs), with(whole(2, 2, 5), stranded)}, want: `9 ["", "a") on 2 1; new ["a", "b") on 1 2; new ["b", end) on 2 1`},
 		{name: "of equal copies the sound one wins", answering: []uint32{1, 2}, copies: []held{with(whole(1, 2, 5), stranded), whole(2, 2, 5)}, want: `9 ["", end) on 2 1`},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -124,17 +124,25 @@ func (s *stretch) newest() *Copy {
 	if slices.ContainsFunc(alike, func(c *Copy) bool { return !c.ruined() }) {
 		alike = slices.DeleteFunc(alike, (*Copy).ruined)
 	}
-	inUse := func(c *Copy) int {
-		if c.GetOldFiles() == nil {
-			return 1
-		}
-		return 0
-	}
+	inUse := func(c *Copy) bool { return c.GetOldFiles() == nil }
+	// The records of transactions are stored with the request IDs, and no patch brings either.
+	hasIDs := func(c *Copy) bool { return !c.GetLostRequestIds() }
 	// Preferring the copy that is less damaged elsewhere keeps neighbouring stretches together.
 	return slices.MaxFunc(alike, func(a, b *Copy) int {
-		return cmp.Or(cmp.Compare(len(b.damageIn(s.span)), len(a.damageIn(s.span))), cmp.Compare(len(b.GetDamaged()), len(a.GetDamaged())),
-			cmp.Compare(inUse(a), inUse(b)), byLog(a, b))
+		return cmp.Or(cmp.Compare(len(b.damageIn(s.span)), len(a.damageIn(s.span))), prefer(hasIDs, a, b),
+			cmp.Compare(len(b.GetDamaged()), len(a.GetDamaged())), prefer(inUse, a, b), byLog(a, b))
 	})
+}
+
+// prefer orders a copy that has a merit after one that lacks it.
+func prefer(merit func(*Copy) bool, a, b *Copy) int {
+	switch {
+	case merit(a) == merit(b):
+		return 0
+	case merit(a):
+		return 1
+	}
+	return -1
 }
 
 // current returns the latest descriptor that a live replica of the stretch has in force, or nil.
