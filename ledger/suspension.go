@@ -86,7 +86,15 @@ func (l *Ledger) liftSuspension(ctx context.Context, m Merchant) (was bool, _ er
 	}
 	head := fmt.Appendf(nil, "%d %d %d %d %d %d", h.balance, h.seq, h.latest, h.written, h.copied, h.purged)
 	trial := New(withHead{l.kv, key, head})
-	_, err = trial.audit(ctx, m, func(Entry) {}, trial.checkIDs)
+	if h.holding {
+		err = trial.mendHolds(ctx, m, h.balance)
+	}
+	if err == nil {
+		_, err = trial.audit(ctx, m, func(Entry) {}, trial.checkIDs)
+	}
+	if err == nil {
+		err = trial.mendToday(ctx, m)
+	}
 	if damage, is := errors.AsType[*DamageError](err); is {
 		return true, m.damaged("a part of its keys was restored or released, and %s. A repeat could apply twice, or get the receipt of a lost entry. "+
 			"To take posts all the same, set %s to '%s'", damage.Problem, key, head)
@@ -99,30 +107,6 @@ func (l *Ledger) liftSuspension(ctx context.Context, m Merchant) (was bool, _ er
 	}
 	_, err = l.kv.Do(ctx, client.Batch{If: []client.Condition{client.ModRevision(key, client.Equal, stored.ModRevision)}, Then: []client.Op{lift}})
 	return true, err
-}
-
-// advanceHead brings a head from an earlier moment level with the newest entry, and with the archive.
-func (l *Ledger) advanceHead(ctx context.Context, m Merchant, h *head) error {
-	k := m.keys()
-	kv, err := l.lastIn(ctx, k.entries(liveEntries, h.seq+1, maxSeq))
-	if err == nil {
-		var newest storedEntry
-		newest, err = m.parseEntry(kv)
-		h.balance, h.seq, h.latest = newest.Balance, newest.Seq, newest.latest
-	}
-	if err != nil && !errors.Is(err, client.ErrNotFound) {
-		return err
-	}
-	if h.seq == 0 || h.purged > 0 {
-		return nil
-	}
-	// Posts look in the archive only once a round has been purged.
-	if _, err = l.lastIn(ctx, k.ids(archiveIDs, "", "")); err == nil {
-		h.copied, h.purged = max(h.copied, 1), 1
-	} else if !errors.Is(err, client.ErrNotFound) {
-		return err
-	}
-	return nil
 }
 
 // withHead shows a ledger another value for one head.

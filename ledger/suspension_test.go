@@ -4,25 +4,22 @@ import (
 	"errors"
 	"strings"
 	"testing"
+	"time"
 
 	"tallybrook.example/leasekeeper/client"
 )
 
-// mixedShop has nine posts, and the keys with the given prefixes as they were after four. It has been suspended first.
-func mixedShop(t *testing.T, archived bool, prefixes ...string) *Ledger {
-	l, ctx, k := hasty(newOneRange(t).kv), t.Context(), shop.keys()
-	fill(t, l, 4)
-	saved := map[string]string{}
+// takeBack runs later, suspends m, and puts its keys with the given prefixes back as they were before.
+func takeBack(t *testing.T, l *Ledger, m Merchant, prefixes []string, later func()) {
+	ctx, k, saved := t.Context(), m.keys(), map[string]string{}
 	for _, prefix := range prefixes {
 		for kv, err := range l.kv.All(ctx, client.Prefix(k.of(prefix)), client.ScanOptions{}) {
 			check(t, err)
 			saved[string(kv.Key)] = string(kv.Value)
 		}
 	}
-	if fill(t, l, 9); archived {
-		archiveAll(t, l)
-	}
-	check(t, errors.Join(l.Suspend(ctx, shop), l.Suspend(ctx, shop)))
+	later()
+	check(t, errors.Join(l.Suspend(ctx, m), l.Suspend(ctx, m)))
 	for _, prefix := range prefixes {
 		check(t, errorOf(l.kv.DeleteRange(ctx, client.Prefix(k.of(prefix)))))
 	}
@@ -30,6 +27,17 @@ func mixedShop(t *testing.T, archived bool, prefixes ...string) *Ledger {
 		saved[k.of(headKey)] = string(SuspendedHead([]byte(head)))
 	}
 	putKeys(t, l.kv, saved)
+}
+
+// mixedShop has nine posts, and the keys with the given prefixes as they were after four.
+func mixedShop(t *testing.T, archived bool, prefixes ...string) *Ledger {
+	l := hasty(newOneRange(t).kv)
+	fill(t, l, 4)
+	takeBack(t, l, shop, prefixes, func() {
+		if fill(t, l, 9); archived {
+			archiveAll(t, l)
+		}
+	})
 	return hasty(l.kv)
 }
 
@@ -80,6 +88,62 @@ func TestASuspensionLeavesNothingWhereThereIsNoAccount(t *testing.T) {
 		check(t, errors.Join(l.kv.Put(ctx, head, []byte(foreign)), l.Suspend(ctx, shop)))
 		if kv, err := l.kv.Get(ctx, head); err != nil || string(SuspendedHead(kv.Value)) != foreign {
 			t.Errorf("%q became %v, %v", foreign, kv, err)
+		}
+	}
+}
+
+func TestHoldsSurviveWhicheverOfTheirOtherKeysGoBack(t *testing.T) {
+	for _, lost := range [][]string{{headKey}, {headKey, dueHolds}, {headKey, dueHolds, fundsKey}, {fundsKey}} {
+		for _, holdingBefore := range []bool{false, true} {
+			s, ctx := newMarket(t), t.Context()
+			l := s.ledger(nil)
+			if holdingBefore {
+				check(t, errorOf(l.Hold(ctx, buyer, order("old", 50))))
+			}
+			takeBack(t, l, buyer, lost, func() {
+				check(t, errorOf(l.Hold(ctx, buyer, order("new", 900))))
+				if holdingBefore {
+					check(t, l.Void(ctx, buyer, "old"))
+				}
+			})
+			check(t, errorOf(s.ledger(nil).Reconcile(ctx, buyer)))
+			s.wantFunds(1000, 900)
+			s.stopped.Add(int64(time.Hour))
+			s.wantFunds(1000, 0)
+		}
+	}
+}
+
+func TestAHoldThatHasEndedIsNotOpenedByItsOldKeys(t *testing.T) {
+	s, ctx := newMarket(t), t.Context()
+	l := s.ledger(nil)
+	check(t, errorOf(l.Hold(ctx, buyer, order("a", 600))))
+	takeBack(t, l, buyer, []string{fundsKey, openHolds}, func() { check(t, l.Void(ctx, buyer, "a")) })
+	check(t, errorOf(l.Reconcile(ctx, buyer)))
+	s.wantFunds(1000, 0)
+	wantError(t, errorOf(l.Capture(ctx, buyer, "a", payment("c", 100))), ErrHoldEnded)
+}
+
+func TestNoEntryIsDatedWithoutItsDaysMark(t *testing.T) {
+	for _, dependsOnMark := range []bool{false, true} {
+		s, ctx, dated := newMarket(t), t.Context(), Posting{ID: "dated", Amount: 1, Time: noonOf(monday - 9)}
+		l := s.ledger(nil)
+		takeBack(t, l, buyer, []string{dayMarks}, func() {
+			if check(t, errorOf(l.runOnHead(ctx, buyer, buyer.keys().markDay(l.now())))); dependsOnMark {
+				check(t, errorOf(l.Post(ctx, buyer, dated)))
+			}
+		})
+		if _, err := l.Reconcile(ctx, buyer); isDamage(err) != dependsOnMark {
+			t.Fatalf("got %v", err)
+		} else if dependsOnMark {
+			_, advice, _ := strings.Cut(err.Error(), ": set ")
+			check(t, errors.Join(l.kv.Put(ctx, strings.Fields(advice)[0], []byte("0")), errorOf(l.Reconcile(ctx, buyer))))
+		}
+		check(t, errorOf(l.Post(ctx, buyer, dated)))
+		for e, err := range l.DatedEntriesAfter(ctx, buyer, new(Bookmark), 2) {
+			if err != nil || e.Date != monday {
+				t.Errorf("got %+v, %v", e, err)
+			}
 		}
 	}
 }

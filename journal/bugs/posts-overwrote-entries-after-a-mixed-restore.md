@@ -23,13 +23,23 @@ Otherwise the account stays suspended, and the error gives a head with which an 
 | A key that marks the account, which each post tests | It costs every post a lookup, and 0.3 would not test it |
 | Put the whole group back from the backup | It destroys entries that have survived |
 
+## Three gaps in that fix, found by an independent test of it, by a model
+
+Adding up is not enough to lift a suspension, since the keys between the head and the entries go with the head's block.
+
+| How it showed | Fix |
+|---|---|
+| The account's first hold came after the backup. The head that the error advised ignored it, and its money was spent twice | The head is marked as holding if the group has funds or a hold |
+| A hold had lost its key in `due/`, and never expired | `due/` and the funds are worked out again from `hold/`. A hold whose end is on record is deleted |
+| Entries with their posters' times had lost their day's mark, and were dated 1970 | The account stays suspended, and the error names the mark to put back. Nothing stored says where that day began |
+
 ## Cost
 
 Those two commands read each such account, exit with 3 if it is damaged, and write its head even if that was not lost. On full disks, the release of part of an account is refused.
 
 ## What is left
 
-An account is not suspended if it is still in format 1, or if it lies wholly inside a lost span that stands for many small ones and has kept some keys. `reconcile` reports those. A program of 0.3 still gets a receipt from a surviving record while the account is suspended.
+An account is not suspended if it is still in format 1, or if it lies wholly inside a lost span that stands for many small ones and has kept some keys. `reconcile` reports those. A lost day's mark goes unnoticed if a later one has survived. A program of 0.3 still gets a receipt from a surviving record while the account is suspended.
 
 ## Tests
 

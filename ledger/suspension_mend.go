@@ -1,0 +1,127 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"tallybrook.example/leasekeeper/client"
+)
+
+// Some of a suspended account's keys follow from others, and are worked out again.
+
+// advanceHead brings a head from an earlier moment level with the newest entry, the holds and the archive.
+func (l *Ledger) advanceHead(ctx context.Context, m Merchant, h *head) error {
+	k := m.keys()
+	const newest, funds, holds = 0, 1, 2
+	last := client.ScanOptions{Reverse: true, MaxKeys: 1}
+	found, err := l.history(m).read(ctx,
+		client.Scan(k.entries(liveEntries, h.seq+1, maxSeq), last), client.Get(k.of(fundsKey)), client.Scan(client.Prefix(k.of(openHolds)), last))
+	if err != nil {
+		return err
+	}
+	for _, kv := range found[newest].Kvs {
+		e, err := m.parseEntry(kv)
+		if err != nil {
+			return err
+		}
+		h.balance, h.seq, h.latest = e.Balance, e.Seq, e.latest
+	}
+	if !h.closed() && len(found[funds].Kvs)+len(found[holds].Kvs) > 0 {
+		h.written, h.holding = holdingMark, true
+	}
+	if h.seq == 0 || h.purged > 0 {
+		return nil
+	}
+	// Posts look in the archive only once a round has been purged.
+	if _, err = l.lastIn(ctx, k.ids(archiveIDs, "", "")); err == nil {
+		h.copied, h.purged = max(h.copied, 1), 1
+	} else if !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	return nil
+}
+
+// mendHolds works out the funds and the due keys from the holds, and then frees those whose ends are on record.
+// The funds come first, since reading the archive may start a check of the account.
+func (l *Ledger) mendHolds(ctx context.Context, m Merchant, balance int64) error {
+	k := m.keys()
+	key := k.of(fundsKey)
+	before, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{k.funds(fundsWrittenField).Add(0), client.Get(key)}})
+	if err != nil {
+		return err
+	}
+	var open []storedHold
+	var held int64
+	for kv, err := range l.kv.All(ctx, client.Prefix(k.of(openHolds)), client.ScanOptions{}) {
+		if err != nil {
+			return err
+		}
+		if h, err := m.parseHold(k.nameIn(openHolds, kv.Key), resultOf(kv.Value)); err != nil {
+			return err
+		} else if h.amount > 0 {
+			open, held = append(open, h), held+h.amount
+		}
+	}
+	switch result, err := l.kv.Do(ctx, client.Batch{
+		If:   []client.Condition{client.ModRevision(key, client.Equal, before.Ops[1].Kvs[0].ModRevision)},
+		Then: []client.Op{client.Put(key, fmt.Appendf(nil, "%d %d %d %d", balance-held, held, len(open), before.Ops[0].Number))},
+	}); {
+	case err != nil:
+		return err
+	case !result.Succeeded:
+		return fmt.Errorf("%w: a hold of %s ended while they were added up", client.ErrUnavailable, m.Name())
+	}
+	mends, ctx := errgroup.WithContext(ctx)
+	mends.SetLimit(purgeWrites)
+	for _, h := range open {
+		mends.Go(func() error { return l.mendHold(ctx, m, h) })
+	}
+	return mends.Wait()
+}
+
+func (l *Ledger) mendHold(ctx context.Context, m Merchant, h storedHold) error {
+	k := m.keys()
+	mend := client.Batch{If: []client.Condition{k.stillOpen(h)}}
+	switch _, err := l.endOfHold(ctx, m, h.id); {
+	case err == nil:
+		mend.Then = append(k.deleteHold(h), k.funds(availableField).Add(h.amount), k.funds(heldField).Add(-h.amount), k.funds(openHoldsField).Add(-1))
+	case errors.Is(err, ErrNoHold):
+		mend.Then = []client.Op{client.Put(k.due(h.expires, h.id), strconv.AppendInt(nil, h.amount, 10))}
+	default:
+		return err
+	}
+	_, err := l.kv.Do(ctx, mend)
+	return err
+}
+
+// mendToday lets the next post mark its day if the latest marks are lost. It reports damage if an entry took its date from one of those.
+func (l *Ledger) mendToday(ctx context.Context, m Merchant) error {
+	today, _, err := l.number(ctx, m, todayKey)
+	if err != nil {
+		return err
+	}
+	c, err := l.history(m).calendar(ctx)
+	if err != nil || Date(today) <= c.latestMark() {
+		return err
+	}
+	first, k := int64(1), m.keys()
+	if n := len(c.marks); n > 0 {
+		first = c.marks[n-1].seq + 1
+	}
+	err = m.walk(ctx, l.kv.Scan, l.kv.Scan, first, c.head.seq, func(e storedEntry) error {
+		if e.timing != timeOfPoster {
+			return nil
+		}
+		return m.damaged("the mark of %v is missing, so entries from %d on may be dated too early: set %s%0*d to the number of the last entry before that day",
+			Date(today), e.Seq, k.of(dayMarks), dayDigits, today)
+	})
+	if err != nil {
+		return err
+	}
+	_, err = l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Put(k.of(todayKey), strconv.AppendInt(nil, int64(c.latestMark()), 10))}})
+	return err
+}
