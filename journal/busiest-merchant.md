@@ -44,7 +44,7 @@ and posts 49 ms and 1.9 s, on the worst load machine. A wait of 3.9 s in the fir
 | A replica in the nearest region wiped | 2.63, and timeouts |
 
 **The merchant ended with 17,373,883 entries, which is exactly the number of posts acknowledged.** But the workload's final check gave up after four and a half minutes, so entries were not matched
-with their receipts. It cancels an audit that shows no entry for `--timeout`, and an audit shows none while it reads the IDs, of which there were 17 million. That is the likely cause, and is not fixed.
+with their receipts. It cancels an audit that shows no entry for `--timeout`, and an audit shows none while it reads the IDs, of which there were 17 million. That is the likely cause, and [was fixed later](bugs/an-audit-gave-up-on-a-large-merchant.md).
 A second reconciliation had run for three and a half minutes when the machines were given up.
 
 **The group** was estimated every 3 s from the sixth minute, as its live entries times the head's mean bytes a post. That ignores IDs which have left

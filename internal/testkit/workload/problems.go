@@ -97,16 +97,17 @@ func newChecks(ctx context.Context, log *problemLog, timeout time.Duration) chec
 
 // start runs check when there is room, and reports whether to start more. A
 // merchant may have any number of entries, so the timeout starts afresh each
-// time that check calls progressed.
+// time that check calls progressed. It also grows by the time taken so far, since an
+// audit shows no progress while it reads the IDs, of which each entry has one.
 func (c checks) start(m ledger.Merchant, check func(ctx context.Context, progressed func()) error) bool {
 	more := c.ctx.Err() == nil
 	c.group.Go(func() error {
 		ctx, cancel := context.WithCancel(c.ctx)
 		defer cancel()
-		watchdog := time.AfterFunc(c.timeout, cancel)
+		began, watchdog := time.Now(), time.AfterFunc(c.timeout, cancel)
 		err := ctx.Err()
 		if err == nil {
-			err = check(ctx, func() { watchdog.Reset(c.timeout) })
+			err = check(ctx, func() { watchdog.Reset(c.timeout + time.Since(began)) })
 		}
 		switch inTime := watchdog.Stop(); {
 		case isWrong(err):

@@ -394,3 +394,22 @@ func TestTheRateChangesDuringARun(t *testing.T) {
 		}
 	})
 }
+
+func TestAnAuditMayReadIDsForAsLongAsItHasReadEntries(t *testing.T) {
+	for silence, finishes := range map[time.Duration]bool{time.Minute: true, 2 * time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			checks := newChecks(t.Context(), new(problemLog), 10*time.Second)
+			checks.start(ledger.Merchant{Region: "east"}, func(ctx context.Context, progressed func()) error {
+				for range 60 {
+					time.Sleep(time.Second)
+					progressed()
+				}
+				time.Sleep(silence)
+				return ctx.Err()
+			})
+			if err := checks.wait(); (err == nil) != finishes {
+				t.Errorf("after %v of silence, got %v", silence, err)
+			}
+		})
+	}
+}
