@@ -25,6 +25,11 @@ I considered stepping over the bad block in the search. Buckets are numbered up 
 
 I read every place in `storage/state` that goes on after damage, and every discarded error there and in `ops/scrub`. A piece stops short of the damage, a salvage and a replay list what they skip as lost, and a recovery's `Writer.Value` treats a damaged policy as missing. Removing a replica can still leave request IDs that a bad block hides. They are true records of old writes, and the next snapshot of those keys clears them.
 
+## The count is not a proof
+
+A model asked whether old parts can get past the holder's count. That count is exact after each write, so only the halves of a split, which both inherit it, have slack, and only until their next write.
+Parts that 0.3 left behind would have to be on the replica that takes over just then, with no `scrub` since, and the upgrade begins with one. An exact test would need a digest of the parts in each write's entry, which 0.3's holders do not log. It was not built, and the case was not run.
+
 ## Tests
 
 `internal/storage/state/clear_test.go`.

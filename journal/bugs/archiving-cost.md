@@ -12,4 +12,4 @@ and the page faults of young processes. Those runs also made huge pages, which t
 
 With [cheaper deletes](../archive-and-tails.md), two runs gave 0.40 and 0.50. Cheaper posts raise the share.
 
-**Test.** That assertion of `TestArchivingIsQuickAndCheap`, marked as `archiving-cost`.
+**Test.** That assertion of `TestArchivingIsQuickAndCheap`, marked as `archiving-cost`. It fails outright if archiving takes more than posting, which is nearly twice the highest share seen.

@@ -91,7 +91,9 @@ func TestArchivingIsQuickAndCheap(t *testing.T) {
 	if rate < 5000 {
 		t.Error("history must leave faster than it can arrive")
 	}
-	if archiving > posting/2 {
+	if archiving > posting {
+		t.Error("archiving takes more CPU than posting")
+	} else if archiving > posting/2 {
 		known.Failure(t, "archiving-cost", errors.New("it must take under half the CPU of posting"))
 	}
 	if s := must(books.Reconcile(c.ctx, shop))(t); s != (ledger.Statement{Entries: count, Balance: count}) {
