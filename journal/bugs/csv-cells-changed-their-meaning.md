@@ -40,3 +40,5 @@ Whoever imports an old statement must take its escapes out first. `TestWhatMayBe
 | A row in USD under `Transaction Currency`, or of type `D` or `DBIT`, was posted as a credit in EUR | Those words were not known | They are now. A column named `currency` still decides, since cards' statements have both |
 
 `TestNoNameOfAColumnAndNoEscapeChangesAnotherFilesPost` failed before. Words in other languages are still only named as ignored columns, or not noticed.
+
+An independent test of that, by a model, found one escape of 0.3 that today's statements lack: it put quote marks round a number after a space, such as ` 77`. Such an ID was posted a second time with its marks, and is now refused too. The same test has the case.

@@ -39,7 +39,7 @@ func (h header) parseID(cell string) (string, error) {
 	case ruinedID.MatchString(cell):
 		return "", fmt.Errorf("the ID %.40q is what a spreadsheet or a database leaves of a value that it has rounded or lost: "+
 			"format the column as text and fill it in again, or use 'ledger post' for an ID that is really so", cell)
-	case !h.statement && fromTextCell(cell) != cell:
+	case !h.statement && mayBeEscaped(cell):
 		return "", fmt.Errorf("the apostrophe or the quote marks may or may not belong to the ID %.40q: remove them, or use 'ledger post' for an ID that has them", cell)
 	}
 	return fromTextCell(cell), nil
@@ -47,14 +47,20 @@ func (h header) parseID(cell string) (string, error) {
 
 // parseData undoes a statement's escapes, and refuses what would be one if the file is a statement from release 0.3.
 func (h header) parseData(cell string) (string, error) {
-	switch text := fromTextCell(cell); {
+	switch {
 	case h.statement:
-		return text, nil
-	case h.mayBeOldStatement && text != cell:
+		return fromTextCell(cell), nil
+	case h.mayBeOldStatement && mayBeEscaped(cell):
 		return "", fmt.Errorf("the data %.40q may or may not be escaped, since the file has a statement's columns: "+
 			"write all data as it is to be posted, and remove the column balance", cell)
 	}
 	return cell, nil
+}
+
+// mayBeEscaped reports whether a statement of any release could have cell for another text. Release 0.3 also quoted a number after a space.
+func mayBeEscaped(cell string) bool {
+	text, err := strconv.Unquote(cell)
+	return fromTextCell(cell) != cell || err == nil && cell[0] == '"' && (hasOuterSpace(text) || mayBeEscaped(text))
 }
 
 // timeLayouts all start with the year, since 01/02/2027 has two meanings. Those with seconds also take a fraction.

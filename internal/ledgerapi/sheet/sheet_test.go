@@ -222,7 +222,7 @@ func TestLongerNamesOfTheCurrencyAndTheTypeCount(t *testing.T) {
 // The file may be a statement from release 0.3 without its column seq, or another program's.
 func TestWhatMayBeAnOldStatementsEscapeIsRefused(t *testing.T) {
 	const start = "account,date,time,balance,currency,amount,id,data\neast/1,2027-01-09,,5,EUR,5,"
-	for _, cells := range []string{"'007,tea", "a,'+44 20", "a,'007", "a,'2027-001", `a,"""tea\x3b -10%"""`} {
+	for _, cells := range []string{"'007,tea", "a,'+44 20", "a,'007", "a,'2027-001", `a,"""tea\x3b -10%"""`, `""" 77""",tea`, `a,""" 007-"""`, `"""\"" 77\""""",tea`} {
 		if got, err := readRows([]byte(start + cells)); err == nil || !strings.Contains(err.Error(), "may or may not") {
 			t.Errorf("%s gave %s, %v", cells, describe(got), err)
 		}
