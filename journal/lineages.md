@@ -58,6 +58,9 @@ Where disks are trusted, each acquisition writes one record of about 8 bytes a l
 | The simulation's scripts and 100 seeds, with lineages forced on everywhere and each comparison of a snapshot counted | 6,576 proved descent, 127 were across epochs, and none raised an alarm |
 | The fault tests of forks, and those of upgrades, which run the real program of 0.2 | Three runs of each passed before removals carried lineages. Afterwards three more runs of the first passed, and one of the second |
 
+An independent test, by a model, later saw a copy that had been removed under 0.2 go with no file, in 4 runs of 10. That is right. A peer that restarts on the new program applies its log again, and so lists leases that ended under 0.2.
+In six runs with more logging, the copy went in just the three in which that list had its lease, and a later last write. With a real fork under 0.2, the lost write was saved and reported in ten runs of ten.
+
 ## What a lineage cannot trace
 
 Lineages left four ways to lose writes, if no node could tell of the restored disk.

@@ -32,6 +32,10 @@ If every replica fails some entry that can change one and the same key, such as 
 No shorter list helps, since the value depends on what each could not read. Stopping each replica before its entry does not help either: they would stand at five
 different entries, and a salvage joins only copies with the same writes. It would take a replay across nodes, which 0.3 has: see [stopping before an old entry](../stopping-before-an-old-entry.md).
 
+Listing every key, with no limit, was tried. Each addition copies and saves the whole list, so on a file system in memory 1,024 keys took 0.3 s, 4,096 took 6 s and 8,192 took 23 s.
+At that rate a log of 100,000 requests would hold the node's applier for an hour, before any syncs, so the limit stays. To lift it, the list would need an index and a file that can be appended to, which 0.2 could not read after a return.
+That is `damaged-first-release-loses-more`. The extra keys are marked as lost, so they never read wrongly, and a backup restores them.
+
 ## Tests
 
 `TestAGroupIsSalvagedThoughEachReplicaFailedAnOldEntry` and its neighbours in `internal/storage/state`. On real processes the case above was stranded before the fix,
