@@ -28,7 +28,7 @@ The snapshots' first limit of 100 ms cannot return for the slowest disk while 2 
 
 ## Twins for the default settings
 
-`confirmed_test.go` runs three fault tests of trusted disks with the default settings too, and starts an old machine while its node is dead. Each passed twenty runs of twenty.
+`confirmed_test.go` runs three fault tests of trusted disks with the default settings too, and starts an old machine while its node is dead. The tests of forks check `recover`'s exit code again. Each passed twenty runs of twenty.
 
 A fourth twin, for a blank pulse, failed every run, and was wrong. It expected the file `reach` to give the old log away, and that is [kept only for a trusted disk](reboot-marker.md).
 By default the rebooted node waits to be proved, and serves nothing. `TestRolledBackDisksWaitForTheNodesThatKnowBetter` already tells that story, with the same two files emptied.

@@ -20,7 +20,7 @@ It sends only the number, since the span would fence a replica that was about to
 ## What remains
 
 If no voter that elects the leader has heard of the first epoch, nothing that they can see depends on it, so no number that they choose is sure to pass it. Waiting for the silent nodes is what a confirm exists to avoid.
-That is `confirm-with-a-lower-epoch`.
+That is `confirm-with-a-lower-epoch`. It loses nothing unless the confirmed disk was restored after all.
 
 Nor can the range put it right later, by starting another epoch when it hears of the higher one. It cannot tell whether that came before its own or after. If it came from a later `recover` that overlooked this range, the overlooked history would outrank the one that the operator chose.
 

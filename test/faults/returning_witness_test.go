@@ -112,7 +112,10 @@ func (c estate) awaitBothBalances(t *testing.T, dead ...lab.NodeID) {
 	lost := c.lostIDs(t, append(dead, 3)...)
 	c.within(t, 30*time.Second, func(context.Context) error {
 		// Until the histories have met there may be nothing to recover.
-		out, _ := c.runCLI("recover", "--confirm", "--lost", lost, "--abandon-old-files", "--max-wait", "20s")
+		out, err := c.runCLI("recover", "--confirm", "--lost", lost, "--abandon-old-files", "--max-wait", "20s")
+		if err != nil {
+			return err
+		}
 		both, err := c.runCLI("scan", "--timeout", "5s", "--prefix", raisedKey)
 		if err != nil {
 			return fmt.Errorf("%w, after recover said: %s", err, out)
