@@ -121,6 +121,9 @@ type Queue[T any] struct {
 	// Unapplied has the parts whose resolutions have been evaluated and have yet to apply.
 	// A write is evaluated over those resolutions, but a read would miss them.
 	Unapplied []*Record
+	// Stuck has the groups in which a part has been open for as long as a request may wait, as when another of its
+	// ranges is down. Only a prepare holds others back there, since that would stall the group and still not empty it.
+	Stuck map[string]bool
 }
 
 // Places returns the places in order. The slice is good until the queue changes.
@@ -135,7 +138,7 @@ func (q *Queue[T]) Blocks(t *Table, c *Claim) bool {
 		if !c.prepares || p.age.Compare(c.age) >= 0 {
 			break
 		}
-		if p.holdsBack(c) {
+		if p.holdsBack(c) && (p.prepares || !q.Stuck[string(c.group)]) {
 			return true
 		}
 	}

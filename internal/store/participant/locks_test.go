@@ -273,3 +273,26 @@ func TestNothingOvertakesARestoredPart(t *testing.T) {
 		})
 	}
 }
+
+// A fee account's purge is such a write, and the stuck part is a leg whose payer's range is down.
+func TestARequestThatWaitsForAStuckPartHoldsNoTransactionBack(t *testing.T) {
+	for _, waiter := range []string{`overtake:true then_ops{add{key:"a}n" delta:-6}}`, getBalance} {
+		h, began := newHolder(t), clock.Mono(time.Hour)
+		h.runs(h.prepare(-1, true, -5))
+		h.set.Tend(began)
+		h.set.Tend(began.Add(maxWait - TendEvery))
+		first := h.waits(h.request(waiter))
+		held := h.waits(h.prepare(1, true, 1))
+		h.set.Tend(began.Add(maxWait))
+		h.expectResumed(held)
+		h.runs(held)
+		h.runs(h.prepare(2, true, 1))
+
+		// Once that part has ended, new ones cannot keep the request out.
+		h.runs(commit(-1))
+		h.set.Tend(began.Add(maxWait + TendEvery))
+		if !slices.Contains(h.resumed, first) {
+			h.waits(h.prepare(3, true, 1))
+		}
+	}
+}

@@ -51,6 +51,8 @@ type watch struct {
 	due    clock.Mono
 	// late means that it has been due before.
 	late bool
+	// since is when Tend first saw the record.
+	since clock.Mono
 }
 
 // overdue is earlier than any reading of the clock.
@@ -105,10 +107,15 @@ func (s *Set) Tend(now clock.Mono) {
 
 func (l *Locks) dueRecords(now clock.Mono, census *Census) (due []*txn.Record) {
 	l.watched = slices.DeleteFunc(l.watched, func(w watch) bool { return l.closed || l.table.Find(w.record.Group, w.record.ID) != w.record })
+	l.queue.Stuck = nil
 	for i := range l.watched {
 		w, patience := &l.watched[i], committedPatience
+		if w.since == unset {
+			w.since = now
+		}
 		if w.record.Open() {
 			patience = openPatience
+			l.noteIfStuck(w, now)
 		}
 		if w.due != unset && w.due <= now {
 			w.late, due = true, append(due, w.record)
@@ -119,6 +126,16 @@ func (l *Locks) dueRecords(now clock.Mono, census *Census) (due []*txn.Record) {
 		census.count(w)
 	}
 	return due
+}
+
+func (l *Locks) noteIfStuck(w *watch, now clock.Mono) {
+	if now.Sub(w.since) < maxWait {
+		return
+	}
+	if l.queue.Stuck == nil {
+		l.queue.Stuck = map[string]bool{}
+	}
+	l.queue.Stuck[string(w.record.Group)] = true
 }
 
 // waitAfresh follows a sign that the driver of a record, which may be nil, is alive.
