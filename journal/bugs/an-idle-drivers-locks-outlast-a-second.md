@@ -6,6 +6,9 @@
 
 **Cause.** The driver is also the first part's holder. Whether the transaction committed depends on that part's vote, which only its range can tell. An idle node is replaced after 750 ms of silence and two round trips, and the inquiry and the resolution take two more.
 
-**Not fixed.** Less patience in the other holders would not help, since they already ask before the range has a new holder. No fix has been tried. One would have a node that drives a transaction send heartbeats as often as a busy one before its first prepare, at the cost of a round trip.
+**Not fixed.** Less patience in the other holders would not help, since they already ask before the range has a new holder. No fix has been built. One would have a node that drives a transaction send heartbeats as often as a busy one before its first prepare, at the cost of a round trip.
 
-**Test.** `TestTheLocksOfAnIdleDriverGoWithinASecondOfItsDeath` in `internal/testkit/sim`, marked as expected to fail.
+In the simulation the locks last 1.3 s behind an idle driver, and 0.7 s behind one that was busy, so that would be enough with its round trips. But it delays the first transaction after every idle spell, and its peers must first switch to the shorter timeout.
+It cannot be enough at 200 ms: the shortest timeout of 250 ms and those four round trips already pass a second.
+
+**Test.** `TestTheLocksOfAnIdleDriverGoWithinASecondOfItsDeath` in `internal/testkit/sim`, marked as expected to fail. It takes `-seed`, and fails outright if the locks last 2 s.

@@ -31,3 +31,5 @@ A truthful confirm can still leave a kept copy of a write that was never acknowl
 ## Test
 
 `TestAConfirmedRangeIsRepairedFromACopyWithALaterWrite` in the simulation.
+
+`TestATruthfulConfirmReportsNoSecondHistory` has the case with no damage. It fails if the replica stops at once, as it used to.
