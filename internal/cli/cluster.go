@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	health "google.golang.org/grpc/health/grpc_health_v1"
@@ -87,8 +86,7 @@ func (c *cluster) withClient(ctx context.Context, use func(*client.Client) error
 	}
 }
 
-// checkAllIn fails if any address answers for another cluster than the one that a client has
-// reached, which was only the first to answer.
+// checkAllIn fails unless the addresses mean the cluster that a client has reached, which was only the first to answer.
 func (c *cluster) checkAllIn(ctx context.Context, reached string) error {
 	if len(c.addrs.list) == 1 {
 		return nil
@@ -99,18 +97,13 @@ func (c *cluster) checkAllIn(ctx context.Context, reached string) error {
 	}
 	pool := rpc.NewPool(security)
 	defer pool.Close()
-	ctx, cancel := context.WithTimeout(ctx, betterNodeWait)
+	ctx, cancel := context.WithTimeout(ctx, c.timeout+2*betterNodeWait)
 	defer cancel()
-	var probes errgroup.Group
-	for _, addr := range c.addrs.list {
-		probes.Go(func() error {
-			if named := probe(ctx, pool, addr, "").cluster; named != "" && named != reached {
-				return fmt.Errorf("%s is in cluster %s, and another address in %s: correct --addr", addr, named, reached)
-			}
-			return nil
-		})
+	best := bestNode(ctx, pool, c.addrs.list, "")
+	if best.cluster != "" && best.cluster != reached {
+		return fmt.Errorf("%s is in cluster %s, and another address in %s: correct --addr", best.addr, best.cluster, reached)
 	}
-	return probes.Wait()
+	return c.explain(best.err)
 }
 
 // withAdmin calls use with a node's admin service. The errors of its unary calls
@@ -139,6 +132,8 @@ type probed struct {
 	conn *grpc.ClientConn
 	// cluster is empty for a node that has yet to take its place in one.
 	cluster string
+	// listed has the addresses of that cluster's nodes, if they were asked for.
+	listed  []string
 	serving bool
 	err     error
 }
@@ -147,40 +142,50 @@ type probed struct {
 // returns the first to answer at all, which init needs, or else a refusal of the certificate, or the last failure.
 //
 // Addresses change hands, so nodes that are not of the given cluster count as failures.
-// If none is given, it hears the other addresses out, and fails if they disagree.
-func bestNode(ctx context.Context, pool *rpc.Pool, addrs []string, cluster string) (best probed) {
+// If none is given, it hears the other addresses out, and fails if they disagree or if the cluster lacks most of them.
+func bestNode(ctx context.Context, pool *rpc.Pool, addrs []string, cluster string) probed {
+	if cluster == "" && len(addrs) > 1 {
+		ctx = rpc.AskAddresses(ctx)
+	}
+	best, members := hearOut(ctx, pool, addrs, cluster)
+	if best.err == nil && cluster == "" && len(members) > 0 {
+		if err := checkMajority(ctx, addrs, members); err != nil {
+			return probed{err: err}
+		}
+	}
+	return best
+}
+
+// hearOut returns the best answer, and those that have named a cluster.
+func hearOut(ctx context.Context, pool *rpc.Pool, addrs []string, cluster string) (best probed, members []probed) {
 	answers := make(chan probed, len(addrs))
 	for _, addr := range addrs {
 		go func() { answers <- probe(ctx, pool, addr, cluster) }()
 	}
-	var (
-		patience <-chan time.Time // is set once a node has answered
-		member   probed           // is the last to name a cluster
-	)
+	var patience <-chan time.Time // is set once a node has answered
 	for range addrs {
 		select {
 		case <-patience:
-			return best
+			return best, members
 		case next := <-answers:
 			if next.cluster != "" {
-				if member.cluster != "" && member.cluster != next.cluster {
-					return probed{err: fmt.Errorf("%s is in cluster %s, and %s in another, %s: correct --addr", member.addr, member.cluster, next.addr, next.cluster)}
+				if members = append(members, next); members[0].cluster != next.cluster {
+					return probed{err: fmt.Errorf("%s is in cluster %s, and %s in another, %s: correct --addr", members[0].addr, members[0].cluster, next.addr, next.cluster)}, nil
 				}
-				member = next
 			}
 			saysLess := next.err != nil && best.err != nil && follow.CertificateRefused(best.err)
 			if patience == nil && !saysLess || next.serving && !best.serving {
 				best = next
 			}
 			if best.serving && cluster != "" {
-				return best
+				return best, members
 			}
 			if patience == nil && next.err == nil {
 				patience = time.After(betterNodeWait)
 			}
 		}
 	}
-	return best
+	return best, members
 }
 
 func probe(ctx context.Context, pool *rpc.Pool, addr, cluster string) probed {
@@ -194,7 +199,7 @@ func probe(ctx context.Context, pool *rpc.Pool, addr, cluster string) probed {
 	if cluster != "" && named != "" && named != cluster {
 		return probed{err: fmt.Errorf("%s is now in cluster %s, and the command began in %s", addr, named, cluster)}
 	}
-	return probed{addr, conn, named, reply.GetStatus() == health.HealthCheckResponse_SERVING, err}
+	return probed{addr, conn, named, rpc.NamedAddresses(header), reply.GetStatus() == health.HealthCheckResponse_SERVING, err}
 }
 
 // ask makes one admin call, as in ask(cmd, c, api.AdminClient.Status, req).

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"io"
 	"net"
 	"strings"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // handedOn is an address that is in one cluster for each health check, and then stays in the last.
@@ -20,6 +18,8 @@ type handedOn struct {
 	health.UnimplementedHealthServer
 	clusters chan string
 	last     string
+	// members are the addresses of its cluster's nodes.
+	members []string
 }
 
 func (h handedOn) Check(ctx context.Context, _ *health.HealthCheckRequest) (*health.HealthCheckResponse, error) {
@@ -28,15 +28,15 @@ func (h handedOn) Check(ctx context.Context, _ *health.HealthCheckRequest) (*hea
 	case cluster = <-h.clusters:
 	default:
 	}
-	return &health.HealthCheckResponse{Status: health.HealthCheckResponse_SERVING}, rpc.NameCluster(ctx, cluster)
+	return &health.HealthCheckResponse{Status: health.HealthCheckResponse_SERVING}, errors.Join(rpc.NameCluster(ctx, cluster), rpc.NameAddresses(ctx, func() []string { return h.members }))
 }
 
-func serveIn(t *testing.T, first, last string) string {
+func serveIn(t *testing.T, first, last string, peers ...string) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	s, probe := rpc.NewServer(nil), handedOn{clusters: make(chan string, 1), last: last}
+	s, probe := rpc.NewServer(nil), handedOn{clusters: make(chan string, 1), last: last, members: append(peers, listener.Addr().String())}
 	probe.clusters <- first
 	health.RegisterHealthServer(s, probe)
 	api.RegisterAdminServer(s, &ailing{})
@@ -55,16 +55,22 @@ func TestACommandKeepsToOneCluster(t *testing.T) {
 	)
 }
 
-func TestACommandDoesNotActWhileAnAddressHasNamedNoCluster(t *testing.T) {
-	silent, err := net.Listen("tcp", "127.0.0.1:0")
+func TestACommandActsOnlyOnAClusterThatHasMostOfItsAddresses(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
-	t.Cleanup(func() { _ = silent.Close() })
-	args := []string{"node", "drain", "1", "--wait=false", "--addr", silent.Addr().String() + "," + serveIn(t, "b", "b")}
-	var bug error
-	if Run(t.Context(), args, strings.NewReader(""), io.Discard, io.Discard) == 0 {
-		bug = errors.New("a node of the second address's cluster was drained, though the first may be in another")
-	}
-	known.Failure(t, "command-reaches-another-cluster", bug)
+	t.Cleanup(func() { _ = listener.Close() })
+	silent, starting := listener.Addr().String(), serveIn(t, "", "")
+	const deadAddr = "127.0.0.1:1"
+	drain := func(addrs ...string) string { return "node drain 1 --wait=false --addr " + strings.Join(addrs, ",") }
+	const drained, refused = "node 1 is draining\n", "correct --addr"
+	runSteps(t,
+		step{args: drain(silent, serveIn(t, "b", "b")), code: exitFailed, err: refused},
+		step{args: drain(starting, serveIn(t, "b", "b")), code: exitFailed, err: refused},
+		step{args: drain(deadAddr, serveIn(t, "b", "b")), code: exitFailed, err: refused},
+		step{args: drain(deadAddr, starting, serveIn(t, "b", "b", deadAddr, starting)), out: drained},
+		step{args: drain(deadAddr, serveIn(t, "b", "b", strings.Replace(deadAddr, "127.0.0.1", "localhost", 1))), out: drained},
+		step{args: drain(deadAddr, serveIn(t, "b", "b"), serveIn(t, "b", "b")), out: drained},
+	)
 }

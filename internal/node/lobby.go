@@ -52,7 +52,7 @@ func (p *process) openLobby() *lobby {
 	})...)
 	probe := health.NewServer()
 	probe.SetServingStatus("", grpc_health_v1.HealthCheckResponse_NOT_SERVING)
-	p.registerPublic(l.servers.Clients, datadir.Identity{}, api.UnimplementedKVServer{}, nil, new(etcdkv.Interrupter), l, probe)
+	p.registerPublic(l.servers.Clients, datadir.Identity{}, api.UnimplementedKVServer{}, nil, new(etcdkv.Interrupter), l, namedProbe{Server: probe, addresses: func() []string { return nil }})
 	api.RegisterFeedServer(l.servers.Clients, api.UnimplementedFeedServer{})
 	api.RegisterFeedServer(l.servers.Nodes, api.UnimplementedFeedServer{})
 	api.RegisterBackupServer(l.servers.Clients, api.UnimplementedBackupServer{})

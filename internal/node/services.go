@@ -45,11 +45,11 @@ const healthEvery = 500 * time.Millisecond
 // registerPublic adds all that clients and operators may call. It returns the ledger's service, which the HTTP port serves too.
 func (p *process) registerPublic(
 	s *grpc.Server, id datadir.Identity, kv api.KVServer, feeds *feedserver.Server,
-	etcdWrites *etcdkv.Interrupter, admin api.AdminServer, probe *health.Server,
+	etcdWrites *etcdkv.Interrupter, admin api.AdminServer, probe namedProbe,
 ) *ledgerapi.Service {
 	books := registerKV(s, id, kv, feeds, etcdWrites)
 	api.RegisterAdminServer(s, admin)
-	grpc_health_v1.RegisterHealthServer(p.inbox.Unary(s), namedProbe{probe, id.Cluster})
+	grpc_health_v1.RegisterHealthServer(p.inbox.Unary(s), probe)
 	described := reflection.ServerOptions{Services: s, DescriptorResolver: etcdkv.Descriptors{Files: protoregistry.GlobalFiles}}
 	grpc_reflection_v1.RegisterServerReflectionServer(s, reflection.NewServerV1(described))
 	grpc_reflection_v1alpha.RegisterServerReflectionServer(s, reflection.NewServer(described))
@@ -60,13 +60,26 @@ func (p *process) registerPublic(
 type namedProbe struct {
 	*health.Server
 	cluster string
+	// addresses lists those of the cluster's nodes.
+	addresses func() []string
 }
 
 func (p namedProbe) Check(ctx context.Context, req *grpc_health_v1.HealthCheckRequest) (*grpc_health_v1.HealthCheckResponse, error) {
 	if err := rpc.NameCluster(ctx, p.cluster); err != nil {
 		return nil, err
 	}
+	if err := rpc.NameAddresses(ctx, p.addresses); err != nil {
+		return nil, err
+	}
 	return p.Server.Check(ctx, req)
+}
+
+// addresses includes the nodes that have left, which an operator's list may still have.
+func (m *member) addresses() (addrs []string) {
+	for _, node := range m.tracker.View().Nodes {
+		addrs = append(addrs, node.Addr)
+	}
+	return addrs
 }
 
 func (m *member) newServers() (*transport.Servers, *admin.Service) {
@@ -86,7 +99,7 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.ControlConn, NextRangeID: m.rangeIDs.Next,
 	})
 	feeds := m.serveFeeds(s)
-	books := m.registerPublic(s.Clients, m.id, forUsers, feeds, &m.etcdWrites, operators, m.probe)
+	books := m.registerPublic(s.Clients, m.id, forUsers, feeds, &m.etcdWrites, operators, namedProbe{m.probe, m.id.Cluster, m.addresses})
 	books.Version = m.version
 	m.web.ServeLedger(ledgerapi.JSON(books, forUsers.Arrive, m.guard.Intercept))
 	s.Sessions = func(ctx context.Context, conn *framed.Conn) {

@@ -44,6 +44,25 @@ func NameCluster(ctx context.Context, own string) error {
 // NamedCluster returns the cluster that an answer's header names, or nothing.
 func NamedCluster(header metadata.MD) string { return strings.Join(header.Get(clusterKey), "") }
 
+// addressesKey is the metadata in which a health check asks for the addresses of a cluster's nodes, and gets them.
+const addressesKey = "leasekeeper-addresses-bin"
+
+// AskAddresses makes a health check ask for the addresses that the cluster's nodes have, or last had.
+func AskAddresses(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, addressesKey, "all")
+}
+
+// NameAddresses puts them in the header of the answer to an incoming call, if it has asked.
+func NameAddresses(ctx context.Context, addrs func() []string) error {
+	if len(metadata.ValueFromIncomingContext(ctx, addressesKey)) == 0 {
+		return nil
+	}
+	return grpc.SetHeader(ctx, metadata.MD{addressesKey: addrs()})
+}
+
+// NamedAddresses returns those in an answer's header. A node of release 0.3 names none.
+func NamedAddresses(header metadata.MD) []string { return header.Get(addressesKey) }
+
 // AtLimit refuses a call because the node has limit of something already.
 func AtLimit(limit int, things string) error {
 	return refuse(codes.ResourceExhausted, api.Code_CODE_OVERLOADED, "the node is at its limit of %d %s: share one client in each process, or retry later", limit, things)
