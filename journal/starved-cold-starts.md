@@ -34,4 +34,4 @@ they are just past the same edge, or whether some work grows with the cluster wh
 
 A node has about 14 peers in a cluster of 75 or of 90, and sends each ten frames a second while it is idle. Its renewals go by its own leases.
 Two things do grow, by the code. Every node mirrors the whole directory, at one page in 5 s once it has it. And each node that inherits split ranges checks up to 50 of them a second against the directory,
-so a lost region of a 1,000-node cluster could send it 33,000 reads a second. That was not measured.
+so a lost region of a 1,000-node cluster could send it 33,000 reads a second. That was not measured, and [the nodes now share a limit](bugs/checks-grew-with-the-cluster.md).

@@ -230,6 +230,18 @@ func TestPublisherWritesOnlyWhatIsMissing(t *testing.T) {
 	}
 	expect("a burst is paced", round, 10, 10)
 	expect("and finished", round, 4, 4)
+
+	expect("a new holder checks them as fast", directory.NewPublisher(holder), 10, 0)
+	large := *c.Plan.View()
+	large.Nodes = slices.Clone(large.Nodes)
+	for len(large.Nodes) < 1000 {
+		large.Nodes = append(large.Nodes, membership.Node{ID: ranges.NodeID(len(large.Nodes) + 1)})
+	}
+	holder.Members = membership.NewTracker(&large, c.Do)
+	round = directory.NewPublisher(holder)
+	expect("but more slowly among 1,000 nodes", round, 1, 0)
+	c.split(api.Space_SPACE_USER, "k10c", 200)
+	expect("where a split still does not wait", round, 3, 2)
 }
 
 func TestRangesAreFoundWhileTheDirectoryIsDown(t *testing.T) {

@@ -17,11 +17,13 @@ import (
 const FirstGeneration = 1
 
 const (
-	// A node checks at most 50 ranges a second. So the 60 nodes that inherit a lost
-	// region's leases send the directory at most 3,000 reads a second between them.
-	perRound   = 10
-	roundEvery = 200 * time.Millisecond
-	roundLimit = 3 * time.Second
+	// A node publishes or checks at most 50 ranges a second.
+	perRound = 10
+	// The nodes share clusterChecks in each round, though each gets at least one. So the two thirds
+	// of them that inherit a lost region's leases send the directory about 3,000 reads a second.
+	clusterChecks = 900
+	roundEvery    = 200 * time.Millisecond
+	roundLimit    = 3 * time.Second
 	// idleLook catches a holder hint that changed after its signal was taken.
 	idleLook = 10 * time.Second
 )
@@ -87,7 +89,7 @@ func (p *publisher) round(ctx context.Context) (int, error) {
 
 // pending returns the held descriptors that the directory may lack, fresh ones
 // first. Each kind is shuffled, so that entries whose directory range is down do
-// not hold up the rest.
+// not hold up the rest. The mere checks are cut to this node's share of a round.
 func (p *publisher) pending() []*ranges.Descriptor {
 	local := make(map[ranges.ID]progress, len(p.local))
 	var fresh, unchecked []*ranges.Descriptor
@@ -110,7 +112,8 @@ func (p *publisher) pending() []*ranges.Descriptor {
 		}
 	}
 	p.local = local
-	return append(shuffled(fresh), shuffled(unchecked)...)
+	share := max(clusterChecks/max(len(p.cfg.Members.View().Nodes), 1), 1)
+	return append(shuffled(fresh), shuffled(unchecked)[:min(len(unchecked), share)]...)
 }
 
 func shuffled[T comparable](list []T) []T {
