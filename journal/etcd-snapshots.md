@@ -29,3 +29,8 @@ The second question is a reverse scan for one key. A split raises no revision, b
 A `Range` within one range is unchanged. One across ranges takes one more small read for each, in one round trip for each 128. A wide span of a busy cluster now gets `Aborted`, where it used to get a mix of moments. None of this was timed.
 
 The tests are in `internal/gateway/etcdkv/snapshot_test.go`.
+
+## Two busy ranges
+
+That case is `list-across-busy-ranges`. The feed's history could bring each range's reading forward to the latest one's timestamp. But it has new values only, so a `count`, a `limit` or a filter would need every key of the span in memory, and each such list would wait for a mark.
+It was not built, since the error is true and says to narrow the span.

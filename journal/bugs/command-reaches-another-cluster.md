@@ -20,8 +20,20 @@ That left the commands on keys, which choose as the client does. With two real c
 before, and then ask every address for its cluster before they send anything. Asking first was considered, but with no node in reach it would have waited out the timeout twice.
 A silent address adds the same second to them.
 
-An address that is silent for that second, or whose node is still starting, cannot object. `Options.Cluster` pins a program to one cluster.
+`Options.Cluster` pins a program to one cluster.
+
+## When the other cluster is down
+
+An address that was silent for that second, refused the connection or had a node that was starting could not object. So the same command line wrote to one cluster or the other, according to which was up.
+
+Now a command acts only on a cluster that has most of its addresses. An address counts if it names that cluster, or if that cluster has or once had a node there, which the answer to the health check lists. Names are resolved if they do not match as text.
+Two clusters cannot both have most of a list, so a command line always means the same one. Any one live address still does, if the others are those of its peers.
+
+Asking for every address, and not for most, was dropped. The cluster cannot know the address of a proxy, so one node's failure would stop every command that goes through proxies.
+
+**Cost.** A list of proxies' addresses, or of others that the nodes do not advertise, is refused once half of them are down. The error says to name only the running ones.
+A node of 0.3 lists no addresses, and is believed as before. A list that has passed mostly to another cluster means that one, as a single address does.
 
 ## Tests
 
-`TestACommandKeepsToOneCluster` in `internal/cli`, and `TestAPutRefusesTheAddressesOfTwoClusters` in `test/faults`.
+`TestACommandKeepsToOneCluster` and `TestACommandActsOnlyOnAClusterThatHasMostOfItsAddresses` in `internal/cli`, and `TestAPutRefusesTheAddressesOfTwoClusters` in `test/faults`.

@@ -29,3 +29,15 @@ It now ends those writes first, and they get `DataLoss`, which `etcd3` does not 
 Refusing those at once was rejected, since a caller in a loop would fail many writes on a connection that still looks good. A node that is stopping does the same before its grace ends.
 
 An answer that cannot cross the network in time is still lost with its connection, as in a crash. `TestWritesAreAnsweredBeforeTheirConnectionsClose` covers the order.
+
+## Why the rest cannot be fixed
+
+Take two histories. In one, a client puts `a=1`, loses the answer and repeats the put. In the other, it puts `a=1`, its deadline passes, and its program decides to put `a=1` again, perhaps to undo another's write in between.
+The nodes receive the same bytes at the same times in both: `PutRequest`, `DeleteRangeRequest` and `TxnRequest` have no ID, and a repeat by the library is a new gRPC call. The first history needs one write and the second needs two, so any rule is wrong in one of them.
+
+- Dropping a request that equals a recent one would acknowledge a write that never happened, which is worse than today's repeat.
+- Doing so only if the first answer was not delivered does not help. A node cannot know that, and the second history has the same lost answer.
+- Refusing `etcd3` by its user agent would refuse every program on grpc-js, including those that have turned retries off.
+- An ID in the call's metadata would work, but only for a client that is changed to send one. Such a client can already use a compare.
+
+So it stays as `etcd-repeats-apply-twice`. `TestAPutThatItsClientRepeatsAppliesOnce` shows it, and fails if the node adds a repeat of its own, or if a compare does not stop one.

@@ -51,3 +51,14 @@ So the idle range's revision has to move. Two ways were weighed on paper, and ne
 
 - Give each write a revision of at least its timestamp, and a list the least time that its ranges have closed. That would also end the quiet watch's bug. But a recovery restarts revisions from its epoch, which is a wall time, so after a step of the clocks it could reuse the revisions of lost writes. The search of the history also relies on revisions that have no gaps.
 - Have a list raise its idle ranges' revisions by a logged write. A reader could then cause writes, and a list would need disk space.
+
+A later look found that the second needs no new log format, since a command already carries its range's revision. It could also be rare, if a node raised revisions only for a list whose header it had just called compacted. It was still not built, for two reasons:
+
+- Another client's watch may resume just after the idle range's old revision. The search would find a later first change, and call it compacted. The history would have to record where each raise began, which nodes of 0.3 do not.
+- A recovery under wrong clocks bounds a lost range's revision by an old copy's and the time since. A raise would break that bound, and so trade a needless error for the chance that a lost write's revision is used again.
+
+Three more ways within the gateway all give wrong answers. A negative header could carry the list's time, but a program that passes on only positive revisions would then watch from now. Trusting a list on the watch's own connection skips events
+when another part of the program resumes from the same header. Sending the keys' present values in place of the missing history leaves out deletes.
+Taking the earlier fix out would bring back watches that skip events with no error, which is worse.
+
+For `quiet-watch-is-compacted`, answering a new watch with the next revision would make Go's client resume rightly. But a program that resumes after the header, as etcd's documents say, would skip an event.

@@ -74,7 +74,16 @@ func TestAPutThatItsClientRepeatsAppliesOnce(t *testing.T) {
 	}
 	var bug error
 	if version := c.records["a"].Version; version != 1 {
-		bug = fmt.Errorf("the key has version %d", version)
+		if bug = fmt.Errorf("the key has version %d", version); version != 2 {
+			t.Error(bug)
+		}
+	}
+	missing := &pb.Compare{Key: []byte("b"), Target: pb.Compare_VERSION, TargetUnion: new(pb.Compare_Version)}
+	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: missing.Key}}}
+	for range 2 {
+		if _, err := s.Txn(t.Context(), &pb.TxnRequest{Compare: []*pb.Compare{missing}, Success: []*pb.RequestOp{put}}); err != nil || c.records["b"].Version != 1 {
+			t.Errorf("a put with a compare left version %d: %v", c.records["b"].Version, err)
+		}
 	}
 	known.Failure(t, "etcd-repeats-apply-twice", bug)
 }
@@ -92,4 +101,8 @@ func TestARangeAcrossTwoBusyRangesIsAnswered(t *testing.T) {
 		t.Fatal(err)
 	}
 	known.Failure(t, "list-across-busy-ranges", err)
+	// Each attempt reads both ranges, and asks both again.
+	if c.requests > 4*snapshotAttempts {
+		t.Errorf("the list took %d requests", c.requests)
+	}
 }

@@ -3,7 +3,7 @@ package server_test
 import (
 	"context"
 	"encoding/binary"
-	"errors"
+	"fmt"
 	"net"
 	"strings"
 	"testing"
@@ -191,10 +191,15 @@ func TestAStreamThatIsNotBeingReadTakesNoMoreRequests(t *testing.T) {
 		defer cancel()
 		stream := must(api.NewKVClient(m.dial(1 << 30)).Stream(ctx))
 		must(0, stream.Send(new(api.Requests)))
-		bug := errors.New("the node took 2 MiB on one stream while its caller's share was spent")
-		for range 3 {
-			if stream.Send(&api.Requests{Requests: []*api.Request{putOf(1 << 20)}}) != nil {
-				bug = nil
+		// The client buffers the last request that it takes.
+		taken := -1
+		for taken < 8 && stream.Send(&api.Requests{Requests: []*api.Request{putOf(1 << 20)}}) == nil {
+			taken++
+		}
+		var bug error
+		if taken >= 2 {
+			if bug = fmt.Errorf("the node took %d MiB on one stream while its caller's share was spent", taken); taken > 4 {
+				t.Errorf("%v, which is more than the stream's window", bug)
 			}
 		}
 		known.Failure(t, "unread-streams-fill-buffers", bug)
