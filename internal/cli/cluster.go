@@ -99,7 +99,7 @@ func (c *cluster) checkAllIn(ctx context.Context, reached string) error {
 	defer pool.Close()
 	ctx, cancel := context.WithTimeout(ctx, c.timeout+2*betterNodeWait)
 	defer cancel()
-	best := bestNode(ctx, pool, c.addrs.list, "")
+	best := c.awaitNode(ctx, pool, c.addrs.list)
 	if best.cluster != "" && best.cluster != reached {
 		return fmt.Errorf("%s is in cluster %s, and another address in %s: correct --addr", best.addr, best.cluster, reached)
 	}
@@ -115,7 +115,7 @@ func (c *cluster) withAdmin(ctx context.Context, use func(api.AdminClient) error
 	}
 	pool := rpc.NewPool(security, grpc.WithUnaryInterceptor(c.intercept))
 	defer pool.Close()
-	best := bestNode(ctx, pool, c.addrs.list, c.id)
+	best := c.awaitNode(ctx, pool, c.addrs.list)
 	if best.err != nil {
 		return best.err
 	}
@@ -136,6 +136,21 @@ type probed struct {
 	listed  []string
 	serving bool
 	err     error
+}
+
+// awaitNode is bestNode for the command's cluster. Nodes that are starting or joining get its timeout to say which they are in.
+func (c *cluster) awaitNode(ctx context.Context, pool *rpc.Pool, addrs []string) probed {
+	for deadline := time.Now().Add(c.timeout); ; {
+		best := bestNode(ctx, pool, addrs, c.id)
+		if !errors.Is(best.err, errNoMajority) || time.Now().After(deadline) {
+			return best
+		}
+		select {
+		case <-time.After(betterNodeWait / 10):
+		case <-ctx.Done():
+			return best
+		}
+	}
 }
 
 // bestNode returns the first node to answer that it is serving. Failing that it

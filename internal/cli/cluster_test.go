@@ -66,9 +66,10 @@ func TestACommandActsOnlyOnAClusterThatHasMostOfItsAddresses(t *testing.T) {
 	drain := func(addrs ...string) string { return "node drain 1 --wait=false --addr " + strings.Join(addrs, ",") }
 	const drained, refused = "node 1 is draining\n", "correct --addr"
 	runSteps(t,
-		step{args: drain(silent, serveIn(t, "b", "b")), code: exitFailed, err: refused},
-		step{args: drain(starting, serveIn(t, "b", "b")), code: exitFailed, err: refused},
-		step{args: drain(deadAddr, serveIn(t, "b", "b")), code: exitFailed, err: refused},
+		step{args: drain(silent, serveIn(t, "b", "b")) + " --timeout 1ms", code: exitFailed, err: refused},
+		step{args: drain(starting, serveIn(t, "b", "b")) + " --timeout 1ms", code: exitFailed, err: refused},
+		step{args: drain(deadAddr, serveIn(t, "b", "b")) + " --timeout 1ms", code: exitFailed, err: refused},
+		step{args: drain(serveIn(t, "", "b"), serveIn(t, "b", "b")), out: drained},
 		step{args: drain(deadAddr, starting, serveIn(t, "b", "b", deadAddr, starting)), out: drained},
 		step{args: drain(deadAddr, serveIn(t, "b", "b", strings.Replace(deadAddr, "127.0.0.1", "localhost", 1))), out: drained},
 		step{args: drain(deadAddr, serveIn(t, "b", "b"), serveIn(t, "b", "b")), out: drained},

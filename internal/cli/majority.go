@@ -2,11 +2,14 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"strings"
 )
+
+var errNoMajority = errors.New("nothing there says which cluster is meant: correct --addr, or name only nodes that are running")
 
 // checkMajority fails unless most of the addresses are in the cluster of the members, which have
 // answered at some of them. So the cluster that a command acts on never depends on which one is down.
@@ -31,8 +34,8 @@ func checkMajority(ctx context.Context, addrs []string, members []probed) error 
 	if isMost(others) {
 		return nil
 	}
-	return fmt.Errorf("%s is in cluster %s, which has no node at %s, and nothing there says which cluster is meant: correct --addr, or name only nodes that are running",
-		members[0].addr, members[0].cluster, strings.Join(others, " or "))
+	return fmt.Errorf("%s is in cluster %s, which has no node at %s, and %w",
+		members[0].addr, members[0].cluster, strings.Join(others, " or "), errNoMajority)
 }
 
 // resolve returns every IP address and port that the addresses stand for, as far as that is known soon.

@@ -23,7 +23,7 @@ func (c *cluster) withSecurity(ctx context.Context, use func(api.SecurityClient)
 	}
 	pool := rpc.NewPool(security, grpc.WithChainUnaryInterceptor(c.intercept, explainOldNode))
 	defer pool.Close()
-	best := bestNode(ctx, pool, c.addrs.list, c.id)
+	best := c.awaitNode(ctx, pool, c.addrs.list)
 	if best.err != nil {
 		return best.err
 	}

@@ -98,7 +98,7 @@ func askUpgrade(ctx context.Context, c *cluster, finalizing bool) (*upgradeRepor
 	}))
 	defer pool.Close()
 	for addrs := slices.Clone(c.addrs.list); len(addrs) > 0; {
-		best := bestNode(ctx, pool, addrs, c.id)
+		best := c.awaitNode(ctx, pool, addrs)
 		if best.err != nil {
 			return nil, c.explain(best.err)
 		}

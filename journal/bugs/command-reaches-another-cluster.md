@@ -31,7 +31,7 @@ Two clusters cannot both have most of a list, so a command line always means the
 
 Asking for every address, and not for most, was dropped. The cluster cannot know the address of a proxy, so one node's failure would stop every command that goes through proxies.
 
-**Cost.** A list of proxies' addresses, or of others that the nodes do not advertise, is refused once half of them are down. The error says to name only the running ones.
+**Cost.** A list of proxies' addresses, or of others that the nodes do not advertise, is refused once half of them are down, after `--timeout`. The error says to name only the running ones.
 A node of 0.3 lists no addresses, and is believed as before. A list that has passed mostly to another cluster means that one, as a single address does.
 
 ## Tests
