@@ -7,34 +7,41 @@ import (
 	"google.golang.org/grpc/status"
 )
 
-// backlog counts the large responses that one stream has yet to write.
+// backlog counts the large responses that one stream has been given, and has written.
 type backlog struct {
-	changed   *sync.Cond
-	responses int
+	changed        *sync.Cond
+	given, written int
 }
 
 type backlogKey struct{}
 
 func newBacklog() *backlog { return &backlog{changed: sync.NewCond(new(sync.Mutex))} }
 
-func (b *backlog) add(responses int) {
+// add counts a response. The caller calls written once.
+func (b *backlog) add() (written func()) {
+	b.update(1, 0)
+	return func() { b.update(0, 1) }
+}
+
+func (b *backlog) update(given, written int) {
 	b.changed.L.Lock()
 	defer b.changed.L.Unlock()
-	b.responses += responses
+	b.given, b.written = b.given+given, b.written+written
 	b.changed.Broadcast()
 }
 
-// AwaitWritten waits until the call with the given context, if an Outbox counts it, has written its
-// large responses. A call that fetches the next only then holds just one for a slow consumer.
+// AwaitWritten waits until the call with the given context, if an Outbox counts it, has written the large
+// responses that it has now. A call that fetches the next only then holds just one for a slow consumer.
+// Later ones do not count, or the other watches on a stream could keep one waiting for ever.
 func AwaitWritten(ctx context.Context) error {
 	b, counted := ctx.Value(backlogKey{}).(*backlog)
 	if !counted {
 		return nil
 	}
-	defer context.AfterFunc(ctx, func() { b.add(0) })()
+	defer context.AfterFunc(ctx, func() { b.update(0, 0) })()
 	b.changed.L.Lock()
 	defer b.changed.L.Unlock()
-	for b.responses > 0 && ctx.Err() == nil {
+	for given := b.given; b.written < given && ctx.Err() == nil; {
 		b.changed.Wait()
 	}
 	return status.FromContextError(ctx.Err()).Err()

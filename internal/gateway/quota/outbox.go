@@ -61,10 +61,9 @@ func (w *writer) SendMsg(message any) error {
 	}
 	// gRPC leaves the messages of a closed connection to the collector, which may be minutes away.
 	// These functions must not refer to the stream, or it could never collect them.
-	cut, unwritten := w.link.Cut, w.unwritten
+	cut, written := w.link.Cut, w.unwritten.add()
 	done := w.outbox.laggards.Await(Link{Moved: w.link.Moved, Unseen: w.link.Unseen, Cut: func() { cut(); claim.Release() }})
-	unwritten.add(1)
-	free := freeing(sync.OnceFunc(func() { done(); claim.Release(); unwritten.add(-1) }))
+	free := freeing(sync.OnceFunc(func() { done(); claim.Release(); written() }))
 	if err = w.ServerStream.SendMsg(&rpc.Tracked{Message: message, Tracker: free}); err != nil {
 		free()
 	}
