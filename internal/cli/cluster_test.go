@@ -64,11 +64,15 @@ func TestACommandActsOnlyOnAClusterThatHasMostOfItsAddresses(t *testing.T) {
 	silent, starting := listener.Addr().String(), serveIn(t, "", "")
 	const deadAddr = "127.0.0.1:1"
 	drain := func(addrs ...string) string { return "node drain 1 --wait=false --addr " + strings.Join(addrs, ",") }
-	const drained, refused = "node 1 is draining\n", "correct --addr"
+	pool := rpc.NewPool(nil)
+	defer pool.Close()
+	for name, other := range map[string]string{"silent": silent, "starting": starting, "dead": deadAddr} {
+		if best := bestNode(t.Context(), pool, []string{other, serveIn(t, "b", "b")}, ""); !errors.Is(best.err, errNoMajority) {
+			t.Errorf("beside a %s address that may be in another cluster, the choice was %+v", name, best)
+		}
+	}
+	const drained = "node 1 is draining\n"
 	runSteps(t,
-		step{args: drain(silent, serveIn(t, "b", "b")) + " --timeout 1ms", code: exitFailed, err: refused},
-		step{args: drain(starting, serveIn(t, "b", "b")) + " --timeout 1ms", code: exitFailed, err: refused},
-		step{args: drain(deadAddr, serveIn(t, "b", "b")) + " --timeout 1ms", code: exitFailed, err: refused},
 		step{args: drain(serveIn(t, "", "b"), serveIn(t, "b", "b")), out: drained},
 		step{args: drain(deadAddr, starting, serveIn(t, "b", "b", deadAddr, starting)), out: drained},
 		step{args: drain(deadAddr, serveIn(t, "b", "b", strings.Replace(deadAddr, "127.0.0.1", "localhost", 1))), out: drained},
