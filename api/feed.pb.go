@@ -534,7 +534,9 @@ type PullRequest struct {
 	// Asks holders to close this timestamp now, and not wait for their next renewals.
 	CloseThrough int64 `protobuf:"varint,5,opt,name=close_through,json=closeThrough,proto3" json:"close_through,omitempty"`
 	// Lets the node send this many more bytes. It sends a response only while it has credit left.
-	Credit        uint32 `protobuf:"varint,6,opt,name=credit,proto3" json:"credit,omitempty"`
+	Credit uint32 `protobuf:"varint,6,opt,name=credit,proto3" json:"credit,omitempty"`
+	// If set, the node gives up any credit that it has beyond this. A node of release 0.3 does not.
+	MaxCredit     uint32 `protobuf:"varint,7,opt,name=max_credit,json=maxCredit,proto3" json:"max_credit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -607,6 +609,13 @@ func (x *PullRequest) GetCloseThrough() int64 {
 func (x *PullRequest) GetCredit() uint32 {
 	if x != nil {
 		return x.Credit
+	}
+	return 0
+}
+
+func (x *PullRequest) GetMaxCredit() uint32 {
+	if x != nil {
+		return x.MaxCredit
 	}
 	return 0
 }
@@ -710,9 +719,11 @@ type PullResponse struct {
 	// If set, no other field is but offered. The next response has this many bytes, so it may be slow to arrive.
 	NextBytes uint32 `protobuf:"varint,8,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
 	// The response waits until the node that called has room for it, and is then announced again.
-	Offered       bool `protobuf:"varint,9,opt,name=offered,proto3" json:"offered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Offered bool `protobuf:"varint,9,opt,name=offered,proto3" json:"offered,omitempty"`
+	// The credit that the node has given up since its last response, as max_credit asked.
+	ReturnedCredit uint32 `protobuf:"varint,10,opt,name=returned_credit,json=returnedCredit,proto3" json:"returned_credit,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PullResponse) Reset() {
@@ -806,6 +817,13 @@ func (x *PullResponse) GetOffered() bool {
 		return x.Offered
 	}
 	return false
+}
+
+func (x *PullResponse) GetReturnedCredit() uint32 {
+	if x != nil {
+		return x.ReturnedCredit
+	}
+	return 0
 }
 
 type PulledChange struct {
@@ -1023,14 +1041,16 @@ const file_leasekeeper_v1_feed_proto_rawDesc = "" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12%\n" +
 	"\x0erecovery_epoch\x18\x03 \x01(\x04R\rrecoveryEpoch\x12\x1d\n" +
 	"\n" +
-	"unix_milli\x18\x04 \x01(\x03R\tunixMilli\"\xfe\x01\n" +
+	"unix_milli\x18\x04 \x01(\x03R\tunixMilli\"\x9d\x02\n" +
 	"\vPullRequest\x12/\n" +
 	"\x04feed\x18\x01 \x01(\v2\x1b.leasekeeper.v1.FeedRequestR\x04feed\x12B\n" +
 	"\rsubscriptions\x18\x02 \x03(\v2\x1c.leasekeeper.v1.SubscriptionR\rsubscriptions\x12\x16\n" +
 	"\x06number\x18\x03 \x01(\x04R\x06number\x12%\n" +
 	"\x0erecovery_epoch\x18\x04 \x01(\x04R\rrecoveryEpoch\x12#\n" +
 	"\rclose_through\x18\x05 \x01(\x03R\fcloseThrough\x12\x16\n" +
-	"\x06credit\x18\x06 \x01(\rR\x06credit\"\x84\x01\n" +
+	"\x06credit\x18\x06 \x01(\rR\x06credit\x12\x1d\n" +
+	"\n" +
+	"max_credit\x18\a \x01(\rR\tmaxCredit\"\x84\x01\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
@@ -1038,7 +1058,7 @@ const file_leasekeeper_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12\x16\n" +
-	"\x06search\x18\x05 \x01(\bR\x06search\"\xc8\x02\n" +
+	"\x06search\x18\x05 \x01(\bR\x06search\"\xf1\x02\n" +
 	"\fPullResponse\x12\x18\n" +
 	"\arequest\x18\x01 \x01(\x04R\arequest\x126\n" +
 	"\achanges\x18\x02 \x03(\v2\x1c.leasekeeper.v1.PulledChangeR\achanges\x127\n" +
@@ -1050,7 +1070,9 @@ const file_leasekeeper_v1_feed_proto_rawDesc = "" +
 	"clock_lead\x18\a \x01(\x03R\tclockLead\x12\x1d\n" +
 	"\n" +
 	"next_bytes\x18\b \x01(\rR\tnextBytes\x12\x18\n" +
-	"\aoffered\x18\t \x01(\bR\aoffered\"f\n" +
+	"\aoffered\x18\t \x01(\bR\aoffered\x12'\n" +
+	"\x0freturned_credit\x18\n" +
+	" \x01(\rR\x0ereturnedCredit\"f\n" +
 	"\fPulledChange\x12.\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.leasekeeper.v1.ChangeR\x06change\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +

@@ -444,6 +444,11 @@ func (m *PullRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxCredit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxCredit))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.Credit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Credit))
 		i--
@@ -585,6 +590,11 @@ func (m *PullResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReturnedCredit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReturnedCredit))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.Offered {
 		i--
@@ -999,6 +1009,9 @@ func (m *PullRequest) SizeVT() (n int) {
 	if m.Credit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Credit))
 	}
+	if m.MaxCredit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxCredit))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1068,6 +1081,9 @@ func (m *PullResponse) SizeVT() (n int) {
 	}
 	if m.Offered {
 		n += 2
+	}
+	if m.ReturnedCredit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReturnedCredit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2345,6 +2361,25 @@ func (m *PullRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxCredit", wireType)
+			}
+			m.MaxCredit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxCredit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2775,6 +2810,25 @@ func (m *PullResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Offered = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnedCredit", wireType)
+			}
+			m.ReturnedCredit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReturnedCredit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4457,6 +4511,25 @@ func (m *PullRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxCredit", wireType)
+			}
+			m.MaxCredit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxCredit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4881,6 +4954,25 @@ func (m *PullResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Offered = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnedCredit", wireType)
+			}
+			m.ReturnedCredit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReturnedCredit |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

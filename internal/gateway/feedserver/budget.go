@@ -21,14 +21,13 @@ const (
 	sessionBytes = 384 << 20
 	// stageBytes bounds the changes at each stage of their way, and is for 14 of the largest.
 	stageBytes = 128 << 20
-	// A gathered feed may have wideBuffer on its way, which carries 50 MB/s across the continent.
-	// Up to maxWide feeds have that, and the others have the least that package follow allows.
-	wideBuffer, maxWide = 4 << 20, 64
 )
 
 // Budget is what all the feeds of one node may hold.
 type Budget struct {
-	feeds, relays, watches, shared, unshared, private, wide, sessions *quota.Quota
+	feeds, relays, watches, shared, unshared, private, sessions *quota.Quota
+	// windows is for what sources may send ahead to the feeds that are busy, beyond the least that each call has.
+	windows *quota.Quota
 	// A change is read at its source, gathered at its consumer's node, perhaps kept there for the
 	// watches that share a feed, and then sent. No stage waits for an earlier one, so they cannot deadlock.
 	read, gathered, kept *quota.Quota
@@ -47,7 +46,7 @@ func NewBudget() *Budget {
 	b := &Budget{
 		feeds: count(maxFeeds, "feeds"), relays: count(maxFeeds, "relayed feeds"), watches: count(maxWatches, "watches"),
 		shared: count(maxShared, "watched ranges"), unshared: count(maxUnshared, "watches that are starting or behind"),
-		private: count(maxPrivate, "watches with feeds of their own"), wide: count(maxWide, "wide buffers"),
+		private: count(maxPrivate, "watches with feeds of their own"), windows: memory(2*stageBytes, "changes that are sent ahead"),
 		sessions: memory(sessionBytes, "serving feeds"), read: memory(stageBytes, "reading changes"),
 		gathered: memory(stageBytes, "gathering changes"), kept: memory(stageBytes, "sharing changes"),
 	}

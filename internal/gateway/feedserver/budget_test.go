@@ -32,6 +32,8 @@ type gateway struct {
 	value    []byte
 	// given counts the bytes that the sources have sent.
 	given atomic.Int64
+	// mostCredit is the most that one request has given.
+	mostCredit atomic.Int64
 }
 
 func serveChangesOf(t *testing.T, size int) *gateway {
@@ -64,7 +66,13 @@ type endlessPull struct {
 	announced bool
 }
 
-func (*endlessPull) Send(*api.PullRequest) error { return nil }
+func (p *endlessPull) Send(req *api.PullRequest) error {
+	for most := &p.gateway.mostCredit; ; {
+		if old := most.Load(); most.CompareAndSwap(old, max(old, int64(req.Credit))) {
+			return nil
+		}
+	}
+}
 
 func (p *endlessPull) Recv() (*api.PullResponse, error) {
 	value := p.gateway.value
@@ -132,6 +140,23 @@ func TestAPromptFeedKeepsUpBesideAsManySlowOnesAsItsCallerMayHave(t *testing.T) 
 			if _, err := prompt.Recv(); err != nil || time.Since(began) > 0 {
 				t.Fatalf("response %d came after %v, with the error %v", i, time.Since(began), err)
 			}
+		}
+	})
+}
+
+func TestABusyFeedGetsAWideWindowBesideQuietOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := serveChangesOf(t, 200<<10)
+		g.follow(t.Context(), 100)
+		busy := g.follow(t.Context(), 1)[0]
+		for range 100 {
+			time.Sleep(25 * time.Millisecond)
+			if _, err := busy.Recv(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if synctest.Wait(); g.mostCredit.Load() < 512<<10 {
+			t.Errorf("at 8 MB/s, a source got at most %d bytes of credit at once", g.mostCredit.Load())
 		}
 	})
 }

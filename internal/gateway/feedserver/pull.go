@@ -39,6 +39,8 @@ type pull struct {
 	requests chan *api.PullRequest
 	// credit is how many more bytes the caller has room for. One response may take it below zero.
 	credit int64
+	// returned is the credit that has been given up since the last response.
+	returned int64
 	// asks means that the caller is a node which asks for each offered response once it has room
 	// for it. unasked counts those that it has yet to ask for.
 	asks    bool
@@ -105,6 +107,9 @@ func (p *pull) receive(ctx context.Context) error {
 
 func (p *pull) take(req *api.PullRequest) error {
 	p.credit += int64(req.Credit)
+	if most := int64(req.MaxCredit); most > 0 && p.credit > most {
+		p.credit, p.returned = most, p.returned+p.credit-most
+	}
 	if follow.IsAsking(req) {
 		p.unasked--
 	}
@@ -143,6 +148,9 @@ func (p *pull) step(ctx context.Context) (caughtUp bool, _ error) {
 	resp, caughtUp, err := p.session.Step()
 	if err != nil {
 		return false, follow.Status(err)
+	}
+	if resp != nil {
+		resp.ReturnedCredit, p.returned = uint32(p.returned), 0
 	}
 	size := resp.SizeVT()
 	if err := cmp.Or(room.Resize(min(size, maxResponse)), p.memory.Resize(p.session.Memory())); err != nil {

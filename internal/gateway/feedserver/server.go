@@ -106,10 +106,7 @@ func (cfg Config) gather(ctx context.Context, caller quota.Caller, req *api.Feed
 		}
 		return cfg.Budget.gather(ctx, caller, bytes)
 	}
-	if wide, err := cfg.Budget.wide.Try(caller, 1); err == nil {
-		defer wide.Release()
-		cluster.BufferBytes = wideBuffer
-	}
+	cluster.OpenWindow = func() follow.Claim { return cfg.Budget.windows.Open(caller) }
 	err := follow.Run(onBehalfOf(ctx, caller), cluster, req, deliver)
 	if errors.Is(err, ctx.Err()) {
 		return status.FromContextError(ctx.Err()).Err()

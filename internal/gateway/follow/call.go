@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -17,8 +18,6 @@ const (
 	silence, firstSilence = time.Second, 2 * time.Second
 	// slowestLink, in bytes a second, sets the time that is allowed for a large response.
 	slowestLink = 64 << 10
-	// A call's window is between these. The upper one is gRPC's own.
-	minWindow, maxWindow = 128 << 10, 4 << 20
 	// A response of over AnnouncedBytes is announced, so that a slow link is not taken for silence.
 	AnnouncedBytes = 32 << 10
 )
@@ -43,9 +42,11 @@ type call struct {
 	// entry is the node at addr, which passes the call on unless it is node.
 	node, entry ranges.NodeID
 	addr        string
-	// window is how many bytes the node may send ahead of what has been delivered.
-	window int
-	turns  turns
+	// firstCredit is the size at which its window starts.
+	firstCredit int
+	// turns and delivered are the feed's.
+	turns     turns
+	delivered *atomic.Int64
 
 	mu     sync.Mutex
 	queue  []*api.PullRequest
@@ -55,7 +56,8 @@ type call struct {
 // startCall returns a call whose last event is an error, unless ctx ends first.
 func (f *follower) startCall(ctx context.Context, node ranges.NodeID) *call {
 	entry := f.detours.entry(node)
-	c := &call{node: node, entry: entry, addr: f.addrs[entry], window: min(max(f.BufferBytes/max(len(f.addrs), 1), minWindow), maxWindow), turns: f.turns, queued: make(chan struct{}, 1)}
+	c := &call{node: node, entry: entry, addr: f.addrs[entry], turns: f.turns, delivered: &f.delivered, queued: make(chan struct{}, 1)}
+	c.firstCredit = min(max(f.BufferBytes/max(len(f.addrs), 1), minWindow), maxWindow)
 	report := func(e event) (taken bool) {
 		select {
 		case f.events <- e:
@@ -70,7 +72,7 @@ func (f *follower) startCall(ctx context.Context, node ranges.NodeID) *call {
 
 func (c *call) send(req *api.PullRequest) {
 	if req.Feed != nil {
-		req.Credit = uint32(c.window)
+		req.Credit = uint32(c.firstCredit)
 	}
 	c.mu.Lock()
 	c.queue = append(c.queue, req)
@@ -97,10 +99,16 @@ func (c *call) run(ctx context.Context, cluster Cluster, report func(event) bool
 	}
 	sending.Go(func() { c.keepSending(ctx, stream) })
 
+	var claim Claim
+	if cluster.OpenWindow != nil {
+		claim = cluster.OpenWindow()
+		defer claim.Release()
+	}
+	window := newWindow(c.firstCredit, claim, c.delivered)
 	// room is for the response that comes next.
 	room := noReservation
 	defer func() { room.release() }()
-	for consumed, first, offered := 0, true, false; ; first = false {
+	for first, offered := true, false; ; first = false {
 		resp, err := stream.Recv()
 		if err == nil && first {
 			err = c.checkSender(stream)
@@ -111,22 +119,22 @@ func (c *call) run(ctx context.Context, cluster Cluster, report func(event) bool
 		watchdog.Stop() // A slow consumer is not the node's fault.
 		switch {
 		case resp.NextBytes == 0:
-			consumed += resp.SizeVT()
+			size := resp.SizeVT() // The feed may change the response.
 			if room.arrived(); !report(event{node: c.node, response: resp, release: room.release}) {
 				return ctx.Err()
 			}
 			room = noReservation
+			if req := window.take(size, int(resp.ReturnedCredit)); req != nil {
+				c.send(req)
+			}
 		case resp.NextBytes > AnnouncedBytes && cluster.Reserve != nil && !offered:
 			if room, err = c.turns.reserve(ctx, cluster.Reserve, int(resp.NextBytes)); err != nil {
 				return cmp.Or[error](ctx.Err(), noRoomError{err})
 			}
 			if resp.Offered {
+				window.starved = true
 				c.send(new(api.PullRequest))
 			}
-		}
-		if consumed >= c.window/4 {
-			c.send(&api.PullRequest{Credit: uint32(consumed)})
-			consumed = 0
 		}
 		// An offer may have waited long for its turn, so its node must show that it still works.
 		if offered = resp.Offered; offered {

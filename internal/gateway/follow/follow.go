@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -39,6 +40,8 @@ type Cluster struct {
 	Pull func(ctx context.Context, node ranges.NodeID, addr string) (api.Feed_PullClient, error)
 	// BufferBytes is about how much may be on its way from all the nodes together.
 	BufferBytes int
+	// OpenWindow, if set in place of that, lets each call's window follow its traffic. It returns a claim to nothing yet.
+	OpenWindow func() Claim
 	// Reserve, if set, waits for room for an announced response. Its error ends the feed.
 	Reserve ReserveFunc
 }
@@ -57,6 +60,8 @@ type follower struct {
 	turns   turns
 	events  chan event
 	work    sync.WaitGroup
+	// delivered is as in window.
+	delivered atomic.Int64
 	// served means that some node has answered, so the cluster has feeds.
 	served bool
 	// refusedBy has the nodes that have refused the caller's certificate since any node last answered.
