@@ -31,6 +31,12 @@ func TimingOf(desc *ranges.Descriptor) Timing {
 	return userTiming
 }
 
+// LeaseAt returns how long a lease must last where each sync takes pace, so that its renewal commits in time.
+// It is Lease unless syncs take a quarter of that, and never more than a user range's.
+func (t Timing) LeaseAt(pace time.Duration) time.Duration {
+	return min(max(t.Lease, syncTime(pace)), userTiming.Lease)
+}
+
 // Piggyback is how long after one extension a write may carry the next.
 func (t Timing) Piggyback() time.Duration { return t.Renew / 5 }
 

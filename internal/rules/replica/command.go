@@ -52,7 +52,8 @@ type Command struct {
 	// Period, unless its length is zero, is an Acquire's period or an extension
 	// that rides on any other command.
 	Period lease.Period
-	// Redates means that the lease already expires later than Period does, since the clocks were once ahead.
+	// Redates means that the lease already expires later than Period does, since the clocks were once ahead,
+	// or has a greater length, since the disks were once slow.
 	Redates bool
 	// Succession goes with a Period. Applying ignores it.
 	Succession lease.Succession

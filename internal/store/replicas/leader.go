@@ -145,8 +145,14 @@ func (r *Replica) ask() {
 // stamp gives c a fresh period.
 func (r *Replica) stamp(c *replica.Command) {
 	s, timing := r.Set, keeper.TimingOf(r.State.Desc)
-	c.Period = lease.Period{Expires: s.Loop.Now.Wall.Add(timing.Lease), Length: timing.Lease}
-	c.Redates = c.Kind != replica.Acquire && c.Period.Expires < r.State.Lease.Expires && s.Loop.Version.Allows(version.Redating)
+	length, mayRedate := timing.Lease, s.Loop.Version.Allows(version.Redating)
+	if mayRedate && r.State.Desc.System() {
+		length = timing.LeaseAt(r.pace())
+	}
+	c.Period = lease.Period{Expires: s.Loop.Now.Wall.Add(length), Length: length}
+	// The lease keeps its highest expiration and length, which then no longer show when it was extended.
+	was := r.State.Lease.Period
+	c.Redates = mayRedate && c.Kind != replica.Acquire && (c.Period.Expires < was.Expires || length < was.Length)
 	if s.Loop.Version.Allows(version.Successions) {
 		c.Succession = lease.Succession{Heirs: r.LeaderState.heirs, Load: uint32(r.load())}
 	}

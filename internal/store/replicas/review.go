@@ -320,7 +320,9 @@ type loggedLease struct {
 }
 
 func (r *Replica) loggedLease() loggedLease {
-	logged, extended := loggedLease{r.State.Lease.Lapses(r.leaseSeen), r.State.Lease.Target, r.Keeping.succession}, false
+	// A length that slow disks once called for stays in the lease. The grace allows for them while they last.
+	until := min(r.State.Lease.Lapses(r.leaseSeen), r.leaseSeen.Add(keeper.TimingOf(r.State.Desc).Lease))
+	logged, extended := loggedLease{until, r.State.Lease.Target, r.Keeping.succession}, false
 	r.Group.Unapplied(func(e consensus.Entry) bool {
 		switch c, _ := replica.DecodeCommand(e.Data); { // Apply panics on a bad one.
 		case c.Kind == replica.Release:

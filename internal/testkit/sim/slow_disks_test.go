@@ -24,6 +24,15 @@ func TestSystemRangesHaveLeasesWhileAllSyncsTakeTwoSeconds(t *testing.T) {
 	}
 }
 
+func TestSystemLeasesGrowWithThePaceOfTheDisks(t *testing.T) {
+	t.Parallel()
+	for _, pace := range []string{"1500ms", "2s"} {
+		if err := gapAfter(t, 1, "cluster; traffic 20; advance 3s; slow-syncs all "+pace+"; advance 20s", systemLimit, isSystem); err != nil {
+			t.Errorf("with syncs of %s, %v", pace, err)
+		}
+	}
+}
+
 // With the west down, the system ranges need a slow disk for their majority.
 func TestSystemRangesHaveLeasesWhileABareMajorityNeedsASlowDisk(t *testing.T) {
 	t.Parallel()
