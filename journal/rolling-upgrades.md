@@ -79,7 +79,8 @@ gate opens, so the check cannot fire on a right program, and it still stops one 
 | **Once some peer answers or calls as a later release, and none answers as 0.1** | Chosen |
 
 The node waits and does not exit, so restarting the nodes one by one also ends in a working cluster, after an outage. Release 0.1 gives its
-version only in the text of a refusal, so that text is matched. Two nodes that are both cut off from a running cluster of 0.1 would still convert.
+version only in the text of a refusal, so that text is matched. Two nodes that are both cut off from a running cluster of 0.1 would still convert, which is `two-convert-while-cut-off`.
+They see just what the last two survivors of a cluster would see, and those must open their directories for `recover`. To convert only when that command calls would end it, and was not built, since no data is lost.
 With the real 0.1, the held directory had the same SHA-256 before and after, and 0.1 served from it again.
 
 ## Migrations

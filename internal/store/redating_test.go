@@ -4,6 +4,13 @@ import (
 	"context"
 	"testing"
 	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/lease"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/replicas"
 )
 
 // A recovery says that the writes after this time may be lost.
@@ -23,5 +30,18 @@ func TestACopyIsDatedByItsLastRenewal(t *testing.T) {
 			}
 			return nil
 		})
+	}
+}
+
+func TestALeaseThatSlowDisksHaveLengthenedIsStillDatedByItsLastRenewal(t *testing.T) {
+	const length = 8 * time.Second
+	c, holder := newSiteIn(t, api.Space_SPACE_SYSTEM, version.Latest, false)
+	r := holder.Replicas.Get(theRange)
+	r.Propose(&replica.Command{Kind: replica.Renew, Period: lease.Period{Expires: c.now.Wall.Add(length), Length: length}}, consensus.Urgent, replicas.Proposal{})
+	for range 4 {
+		c.advance(3 * time.Second)
+		if age := c.now.Wall.Sub(r.State.ExtendedAt()); r.State.Lease.Length != length || age < 0 || age > time.Second {
+			t.Errorf("a lease of %v is dated %v ago", r.State.Lease.Length, age)
+		}
 	}
 }

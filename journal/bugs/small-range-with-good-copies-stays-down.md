@@ -17,3 +17,8 @@ A replica whose losses covered all its keys was taken for one that a comparison 
 ## Test
 
 Two cases of `TestPiecesAddUpToTheRange` in `internal/storage/state`.
+
+## Left as it is
+
+From reading: one replica with both a bad block of request IDs and a bad block of keys, each of which covers the range, still passes for condemned. It then gives a salvage nothing, which is never a wrong answer.
+That keeps the range down only if all four others have lost the same request IDs or transactions. To tell the cases apart would take a new field in the file of losses, which 0.3 must still read.

@@ -44,7 +44,7 @@ type State struct {
 	// Born is the split that made the range its right half, or zero if that is not known.
 	Born  Position
 	Lease lease.Lease
-	// Redated is when the lease was last extended, if its expiration, which never falls, is from clocks that were ahead.
+	// Redated is when the lease was last extended, if its expiration or length, which never fall, are not that extension's.
 	Redated clock.Wall
 	// Roll says in which incarnation of its node each replica counts. Both halves of a split inherit it.
 	Roll proof.Roll

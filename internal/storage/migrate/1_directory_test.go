@@ -1,10 +1,12 @@
 package migrate
 
 import (
+	"errors"
 	"strings"
 	"testing"
 
 	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func TestWhenADirectoryOfTheFirstReleaseMayBeConverted(t *testing.T) {
@@ -24,5 +26,18 @@ func TestWhenADirectoryOfTheFirstReleaseMayBeConverted(t *testing.T) {
 		if got := DirectoryObstacle(c.peers, c.called); !strings.Contains(got, c.obstacle) || (got == "") != (c.obstacle == "") {
 			t.Errorf("%s: the obstacle is %q, want %q", c.name, got, c.obstacle)
 		}
+	}
+}
+
+// The other three nodes run release 0.1, and take no connection from these two.
+func TestTwoNodesThatAreCutOffTogetherKeepTheirDirectoriesOfTheFirstRelease(t *testing.T) {
+	peers := map[string]version.Cluster{"a": version.Latest}
+	var bug error
+	if DirectoryObstacle(peers, true) == "" {
+		bug = errors.New("they convert their directories, which release 0.1 then cannot use")
+	}
+	known.Failure(t, "two-convert-while-cut-off", bug)
+	if peers["b"] = version.V1; DirectoryObstacle(peers, true) == "" {
+		t.Error("they convert although they reach a node of release 0.1")
 	}
 }
