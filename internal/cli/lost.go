@@ -49,40 +49,22 @@ func findLost(cmd *cobra.Command, cluster *cluster) ([]lostSpan, error) {
 	if err != nil {
 		return nil, err
 	}
-	lost, req, silent := []lostSpan{}, &api.RangesRequest{Start: span.Start, End: span.End}, false
-	unlisted := keys.NewSet(span)
-	err = cluster.withAdmin(cmd.Context(), func(node api.AdminClient) error {
-		for {
-			page, err := node.Ranges(cmd.Context(), req)
-			if err != nil {
-				return err
-			}
-			for _, view := range page.GetRanges() {
-				unlisted = unlisted.Without(keys.Span{Start: view.GetRange().GetStart(), End: view.GetRange().GetEnd()})
-				for _, s := range view.GetLost() {
-					if own := (keys.Span{Start: s.GetStart(), End: s.GetEnd()}); own.Overlaps(span) {
-						inside, _ := own.Cut(span)
-						lost = append(lost, lostSpan{view.GetRange().GetId(), newSpanRows(inside)[0]})
-					}
-				}
-			}
-			silent = silent || len(page.GetSilent()) > 0
-			if req.Resume = page.GetResume(); len(req.Resume) == 0 {
-				return nil
-			}
-		}
+	var found lostListing
+	err = cluster.withAdmin(cmd.Context(), func(node api.AdminClient) (err error) {
+		found, err = listLost(cmd.Context(), node, span, cluster.timeout)
+		return err
 	})
-	if err == nil && unlisted != nil {
-		noCopy := fmt.Errorf("no node that answered has a copy of the keys in %s: if theirs are gone for good, 'leasekeeper recover --create-empty' marks them as lost",
-			join(unlisted.Spans(), " and ", keys.Span.String))
-		if len(lost) == 0 {
-			return nil, noCopy
-		}
-		cmd.PrintErrf("Note that %v.\n", noCopy)
-	} else if silent {
-		cmd.PrintErrln("Some nodes did not answer, so a range that is only on those is left out: see 'leasekeeper status'.")
+	if err != nil {
+		return nil, err
 	}
-	return lost, err
+	doubts := found.doubts()
+	if len(found.lost) == 0 {
+		return []lostSpan{}, errors.Join(doubts...)
+	}
+	for _, doubt := range doubts {
+		cmd.PrintErrf("Note that %v.\n", doubt)
+	}
+	return found.lost, nil
 }
 
 func spansOf(lost []lostSpan) (spans []keys.Span) {
@@ -235,9 +217,7 @@ Without --confirm it only checks the backup, and shows what it would restore.`,
 		settleUndecided(cmd, source, *mixed)
 		left := keys.NewSet(spansOf(lost)...)
 		known := source.Knows(left)
-		for _, span := range known.Spans() {
-			left = left.Without(span)
-		}
+		left = left.Minus(known)
 		result := refillResult{Restored: *confirm && known != nil, Backup: source.ID, Spans: append([]spanRow{}, newSpanRows(known.Spans()...)...), Left: newSpanRows(left.Spans()...)}
 		var parted partedAccounts
 		if result.Restored {

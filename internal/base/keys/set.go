@@ -72,14 +72,22 @@ func (s *Set) Within(span Span) *Set {
 }
 
 // Without returns the keys of s that are not in the non-empty span.
-func (s *Set) Without(span Span) *Set {
+func (s *Set) Without(span Span) *Set { return s.Minus(NewSet(span)) }
+
+// Minus returns the keys of s that are not in other.
+func (s *Set) Minus(other *Set) *Set {
 	var parts []Span
 	for _, own := range s.Spans() {
-		outside := []Span{own}
-		if own.Overlaps(span) {
-			_, outside = own.Cut(span)
+		reached := false
+		for _, hole := range other.Overlapping(own) {
+			if bytes.Compare(own.Start, hole.Start) < 0 {
+				parts = append(parts, Span{own.Start, hole.Start})
+			}
+			own.Start, reached = hole.End, len(hole.End) == 0
 		}
-		parts = append(parts, outside...)
+		if !reached {
+			parts = append(parts, own) // NewSet drops it if the last hole has left nothing.
+		}
 	}
 	return NewSet(parts...)
 }

@@ -28,6 +28,11 @@ func TestASetHasExactlyItsKeys(t *testing.T) {
 				t.Errorf("%v: finding %q gave %v", set.Spans(), key, found)
 			}
 		}
+		for other := range 1 << len(samples) {
+			if got := set.Minus(setOf(other)); !reflect.DeepEqual(got, setOf(bits&^other)) {
+				t.Errorf("%v minus %v gave %v", set.Spans(), setOf(other).Spans(), got.Spans())
+			}
+		}
 		for from := range samples {
 			for to := from + 1; to <= len(samples); to++ {
 				s, mask := span(from, to), 1<<to-1<<from

@@ -102,9 +102,4 @@ func Release(ctx context.Context, spans []keys.Span, opts Options, progress *Pro
 }
 
 // Knows returns those of the given keys that the backup has, or shows to have been absent.
-func (v *Verified) Knows(set *keys.Set) *keys.Set {
-	for _, span := range v.Lost().Spans() {
-		set = set.Without(span)
-	}
-	return set
-}
+func (v *Verified) Knows(set *keys.Set) *keys.Set { return set.Minus(v.Lost()) }
