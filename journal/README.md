@@ -54,6 +54,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [request-arenas](request-arenas.md) | Messages are reused, and keys never are. It halves allocations, and saves little CPU |
 | [busy-lists](busy-lists.md) | A cache of entries alone collapses on a narrow connection; sharing reads fixes it; separate connections lost |
 | [paced-sweeps](paced-sweeps.md) | Archiving paced by bytes, and why one merchant still takes more than a core |
+| [stripes](stripes.md) | Why tables end at sampled keys, so that a full disk can still compact |
 | [tails](tails.md) | Tails of lists in the engine, and the staircase of request IDs in level 0 |
 | [huge-pages](huge-pages.md) | Why huge pages failed before, and making them in the background |
 | [rounds](rounds.md) | Syncing and sending in rounds, to save CPU |
@@ -171,4 +172,6 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [first-release-figures](first-release-figures.md) | What the first release measured: failover, etcd, large inputs and planned work |
 | [lab-faults](lab-faults.md) | How the lab delays links and sets faults |
 | [second-release-figures](second-release-figures.md) | What 0.2 measured, and the targets that it missed |
+| [fourth-release-figures](fourth-release-figures.md) | What the fixes of 0.4 cost the main job |
+| [second-limits](second-limits.md) | Limits that a marked test must still keep, and tests that were made strict again |
 | [third-release-figures](third-release-figures.md) | Every run of the main job on nine nodes, in 0.2 and 0.3 |

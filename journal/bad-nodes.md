@@ -33,4 +33,5 @@ It now adds up the other nodes' counts.
 ## Not covered
 
 A node that sends timely heartbeats and serves slowly is not noticed, unless it is refusing requests or its disk is slow. Neither is one that only its clients reach badly.
+That node's peers have no evidence, and [clients may not accuse a node](judged-by-work.md#the-options). They go through another node instead.
 Links that pass heartbeats and not work have since got [a rule of their own](judged-by-work.md).
