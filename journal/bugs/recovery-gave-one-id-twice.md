@@ -19,4 +19,4 @@ two runs meet at the first.
 
 **Test.** `TestAnIDFromARecoveryIsTakenBeforeItIsAnswered` in `internal/node`, and `TestAnAdmissionDoesNotWaitForAJoin` in `internal/cluster/formation`.
 No test has two runs at once. We tried that on real processes with two survivors of five, with the runs up to 0.6 s apart and their addresses in opposite orders.
-Both runs succeeded in all eight tries that we read, and every key was there. Three of those had writers, and lost no acknowledged write. No try had a node that waited for a new ID.
+Both runs succeeded in all nine tries, and every key was there. Four of those had writers, and lost no acknowledged write. No try had a node that waited for a new ID.

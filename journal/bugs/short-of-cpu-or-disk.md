@@ -28,4 +28,7 @@ With 4,500 ranges, or when the machine was too busy to compact quickly, it did n
 **Cause.** Each small snapshot waits for a flush, so compactions make dead tables faster than they are deleted. [Two cures were tried before](../snapshots-install.md#a-new-nodes-disk):
 one stalls syncs, and the other saves a third. Holding snapshots back would slow every repair.
 
+By Pebble's source, deletions gain a tenth of the shortfall below 16 GiB free each second. That is 1.4 GiB a second with 2 GiB free, so the queue should form only where the space is spare.
+One run with a disk of 1 GiB had at most 49 MiB of tables for 854 replicas. But its six nodes shared three cores, and that is too slow for the bug to show on any disk, so it proves nothing.
+
 **Test.** `TestANewNodeNeedsLittleMoreDiskThanItsData`.
