@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,10 +17,11 @@ import (
 // advanceHead brings a head from an earlier moment level with the newest entry, the holds and the archive.
 func (l *Ledger) advanceHead(ctx context.Context, m Merchant, h *head) error {
 	k := m.keys()
-	const newest, funds, holds = 0, 1, 2
+	const newest, funds, holds, due = 0, 1, 2, 3
 	last := client.ScanOptions{Reverse: true, MaxKeys: 1}
 	found, err := l.history(m).read(ctx,
-		client.Scan(k.entries(liveEntries, h.seq+1, maxSeq), last), client.Get(k.of(fundsKey)), client.Scan(client.Prefix(k.of(openHolds)), last))
+		client.Scan(k.entries(liveEntries, h.seq+1, maxSeq), last), client.Get(k.of(fundsKey)), client.Scan(client.Prefix(k.of(openHolds)), last),
+		client.Scan(client.Prefix(k.of(dueHolds)), last))
 	if err != nil {
 		return err
 	}
@@ -30,7 +32,7 @@ func (l *Ledger) advanceHead(ctx context.Context, m Merchant, h *head) error {
 		}
 		h.balance, h.seq, h.latest = e.Balance, e.Seq, e.latest
 	}
-	if !h.closed() && len(found[funds].Kvs)+len(found[holds].Kvs) > 0 {
+	if !h.closed() && len(found[funds].Kvs)+len(found[holds].Kvs)+len(found[due].Kvs) > 0 {
 		h.written, h.holding = holdingMark, true
 	}
 	if h.seq == 0 || h.purged > 0 {
@@ -45,11 +47,14 @@ func (l *Ledger) advanceHead(ctx context.Context, m Merchant, h *head) error {
 	return nil
 }
 
-// mendHolds works out the funds and the due keys from the holds, and then frees those whose ends are on record.
+// mendHolds works out each hold's two keys from each other, and the funds from the holds. It then frees those whose ends are on record.
 // The funds come first, since reading the archive may start a check of the account.
 func (l *Ledger) mendHolds(ctx context.Context, m Merchant, balance int64) error {
 	k := m.keys()
 	key := k.of(fundsKey)
+	if err := l.reviveHolds(ctx, m); err != nil {
+		return err
+	}
 	before, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{k.funds(fundsWrittenField).Add(0), client.Get(key)}})
 	if err != nil {
 		return err
@@ -66,6 +71,14 @@ func (l *Ledger) mendHolds(ctx context.Context, m Merchant, balance int64) error
 			open, held = append(open, h), held+h.amount
 		}
 	}
+	var counted funds
+	if _, err := m.parseNumbers(before.Ops[1], &counted.available, &counted.held, &counted.openHolds, new(int64)); err != nil {
+		return err
+	}
+	if counted.available+counted.held == balance && counted.held > held {
+		// Those funds may well have survived, and are then the only trace of the holds.
+		return m.damaged("holds of %d in all are missing: to give them up, delete %s", counted.held-held, key)
+	}
 	switch result, err := l.kv.Do(ctx, client.Batch{
 		If:   []client.Condition{client.ModRevision(key, client.Equal, before.Ops[1].Kvs[0].ModRevision)},
 		Then: []client.Op{client.Put(key, fmt.Appendf(nil, "%d %d %d %d", balance-held, held, len(open), before.Ops[0].Number))},
@@ -81,6 +94,29 @@ func (l *Ledger) mendHolds(ctx context.Context, m Merchant, balance int64) error
 		mends.Go(func() error { return l.mendHold(ctx, m, h) })
 	}
 	return mends.Wait()
+}
+
+// reviveHolds puts back the key of each hold that has only its due key.
+func (l *Ledger) reviveHolds(ctx context.Context, m Merchant) error {
+	k := m.keys()
+	writes, ctx := errgroup.WithContext(ctx)
+	writes.SetLimit(purgeWrites)
+	for kv, err := range l.kv.All(ctx, client.Prefix(k.of(dueHolds)), client.ScanOptions{}) {
+		if err != nil {
+			return cmp.Or(writes.Wait(), err)
+		}
+		writes.Go(func() error {
+			h, err := m.parseDue(kv)
+			if key := k.id(openHolds, h.id); err == nil {
+				_, err = l.kv.Do(ctx, client.Batch{
+					If:   []client.Condition{client.Exists(string(kv.Key)), client.Missing(key)},
+					Then: []client.Op{client.Put(key, fmt.Appendf(nil, "%d %d", h.amount, h.expires))},
+				})
+			}
+			return err
+		})
+	}
+	return writes.Wait()
 }
 
 func (l *Ledger) mendHold(ctx context.Context, m Merchant, h storedHold) error {

@@ -93,7 +93,7 @@ func TestASuspensionLeavesNothingWhereThereIsNoAccount(t *testing.T) {
 }
 
 func TestHoldsSurviveWhicheverOfTheirOtherKeysGoBack(t *testing.T) {
-	for _, lost := range [][]string{{headKey}, {headKey, dueHolds}, {headKey, dueHolds, fundsKey}, {fundsKey}} {
+	for _, lost := range [][]string{{headKey}, {headKey, dueHolds}, {headKey, dueHolds, fundsKey}, {fundsKey}, {openHolds}, {fundsKey, openHolds}} {
 		for _, holdingBefore := range []bool{false, true} {
 			s, ctx := newMarket(t), t.Context()
 			l := s.ledger(nil)
@@ -112,6 +112,19 @@ func TestHoldsSurviveWhicheverOfTheirOtherKeysGoBack(t *testing.T) {
 			s.wantFunds(1000, 0)
 		}
 	}
+}
+
+func TestAnAccountThatHasLostBothKeysOfAHoldStaysSuspended(t *testing.T) {
+	s, ctx := newMarket(t), t.Context()
+	l := s.ledger(nil)
+	takeBack(t, l, buyer, []string{dueHolds, openHolds}, func() { check(t, errorOf(l.Hold(ctx, buyer, order("a", 600)))) })
+	for range 2 {
+		if _, err := l.Reconcile(ctx, buyer); !isDamage(err) {
+			t.Fatalf("got %v", err)
+		}
+	}
+	check(t, errors.Join(errorOf(l.kv.DeleteRange(ctx, client.Prefix(buyer.keys().of(fundsKey)))), errorOf(l.Reconcile(ctx, buyer))))
+	s.wantFunds(1000, 0)
 }
 
 func TestAHoldThatHasEndedIsNotOpenedByItsOldKeys(t *testing.T) {

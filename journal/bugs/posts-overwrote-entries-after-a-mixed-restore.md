@@ -33,6 +33,9 @@ Adding up is not enough to lift a suspension, since the keys between the head an
 | A hold had lost its key in `due/`, and never expired | `due/` and the funds are worked out again from `hold/`. A hold whose end is on record is deleted |
 | Entries with their posters' times had lost their day's mark, and were dated 1970 | The account stays suspended, and the error names the mark to put back. Nothing stored says where that day began |
 
+That mend caused another bug, which the same test found. Working out the funds from `hold/` alone freed the holds whose keys there were lost, and erased the mismatch that had kept the account suspended.
+Each of a hold's two keys now brings back the other. If the funds fit the balance and still count more than the holds, the account stays suspended.
+
 ## Cost
 
 Those two commands read each such account, exit with 3 if it is damaged, and write its head even if that was not lost. On full disks, the release of part of an account is refused.
