@@ -15,4 +15,7 @@ With [windows](../windows.md), service was normal after 2 to 4 s in four floods 
 With [flow control](../flow-control.md), it was normal after 4 to 6 s in three floods of three. But disk pauses cost 196 and 370 leases in the two that had them, and in the second
 1,587 changed hands against a limit of 412. That was not traced.
 
-**Test.** Those two assertions of `TestOverload`, marked as `flood-aftermath`.
+Since [starved nodes keep what they have](lateness-undoes-leases.md), it was normal after 5, 10 and 3 s in three floods, and the leases kept within their limit. Two floods of about six times capacity lost no lease, and one took over 15 s.
+Nothing was tried against the slow return itself.
+
+**Test.** Those two assertions of `TestOverload`, marked as `flood-aftermath`. It fails outright if leases change hands more than five times for each range, or if service does not become normal within a minute at a quarter of the rate.

@@ -1,6 +1,6 @@
 # A region's return at full load can overload the cluster for minutes
 
-**Found by** the fault suite. It is open. [Several of its causes have been traced and fixed](../returns.md). [A later trace](lateness-undoes-leases.md) names the loop that keeps it going, and has a patch to start from.
+**Found by** the fault suite. It is open. [Several of its causes have been traced and fixed](../returns.md). [A later trace](lateness-undoes-leases.md) names the loop that keeps it going. Its fixes spare clusters that have some CPU left, and it says what remains.
 
 ## How it showed
 
@@ -23,4 +23,5 @@ did not help. With those fixes one run lost no lease and failed no request, and 
 ## Test
 
 The test runs unchanged. Its limits on lost leases, failed requests, the time to go home and the time to normal service are marked as expected to fail. A wrong
-answer, an audit that does not finish, a final error and a slow failover still fail it.
+answer, an audit that does not finish, a final error and a slow failover still fail it. So do leases that are not home in two minutes, more than five lost leases for each range,
+and service that does not become normal within a minute at a quarter of the rate.

@@ -8,4 +8,4 @@ one client's costly requests can hold up another's posts for over 500 ms. No req
 **What was tried.** Traces on small machines showed [five causes](../slow-bystanders.md), and each was fixed. Slowing compactions did not help.
 What the remaining waits are for has not been traced.
 
-**Test.** The limits on waits in `growth_cluster_test.go` and `costly_test.go`, marked as `waits-without-spare-cpu`.
+**Test.** The limits on waits in `growth_cluster_test.go` and `costly_test.go`, marked as `waits-without-spare-cpu`. A wait of over 10 s fails them outright.

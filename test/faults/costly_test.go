@@ -151,7 +151,10 @@ func (c costly) harmless(t *testing.T, work func()) {
 	}
 	t.Logf("another client's %d posts: p50 %v, p99 %v, worst %v; %d leases lost; the largest node peaked at %d MiB",
 		len(all), round(all.percentile(50)), round(all.percentile(99)), round(all.percentile(100)), lost, peak>>20)
-	if all.percentile(100) > bystanderLimit {
+	switch worst := all.percentile(100); {
+	case worst > busyWait:
+		t.Errorf("even on a busy machine the limit on waits is %v", busyWait)
+	case worst > bystanderLimit:
 		known.Failure(t, "waits-without-spare-cpu", fmt.Errorf("the limit on waits is %v", bystanderLimit))
 	}
 	if lost > 0 || peak > costlyMemory {

@@ -23,12 +23,15 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 	"tallybrook.example/leasekeeper/internal/testkit/known"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
+	"tallybrook.example/leasekeeper/internal/testkit/lab/drill"
 	"tallybrook.example/leasekeeper/internal/testkit/workload"
 )
 
 const (
 	// plannedWait is the longest that planned work may make a request wait.
 	plannedWait = 400 * time.Millisecond
+	// busyWait is the most that a want of CPU excuses. No failure may keep a range from its callers for longer.
+	busyWait = drill.UserLimit
 	// moveTimeout bounds a wait for a node's worth of replicas.
 	moveTimeout = 6 * time.Minute
 )
@@ -63,7 +66,10 @@ func newLiving(t *testing.T) *living {
 		for _, s := range c.planned {
 			worst := report.WorstBetween(s.from, s.to)
 			t.Logf("%s took %v, and the worst wait was %v", s.name, round(s.to.Sub(s.from)), round(worst))
-			if worst > plannedWait {
+			switch {
+			case worst > busyWait:
+				t.Errorf("%s made a request wait %v, and even on a busy machine the limit is %v", s.name, worst, busyWait)
+			case worst > plannedWait:
 				known.Failure(t, "waits-without-spare-cpu", fmt.Errorf("%s made a request wait %v, and the limit is %v", s.name, worst, plannedWait))
 			}
 		}

@@ -181,6 +181,21 @@ func (o *offered) awaitNormal(t *testing.T, since time.Time, limit time.Duration
 	}
 }
 
+// mustRecover is the most that a want of CPU excuses. If service was not normal by ended, it must
+// become so under a quarter of the rate, which even a machine that has slowed down can serve.
+func (o *offered) mustRecover(t *testing.T, ended time.Time, rate float64) {
+	t.Helper()
+	const limit = time.Minute
+	if o.recovery(ended.Add(-steadyFor), ended) == 0 {
+		return
+	}
+	check(t, o.SetRate(rate/4))
+	eased := time.Now()
+	if err := o.checkRecovery(t, eased, o.awaitNormal(t, eased, limit), limit); err != nil {
+		t.Errorf("at a quarter of the rate, %v", err)
+	}
+}
+
 // recovery returns how long after from the last second that was not normal ended.
 func (o *offered) recovery(from, to time.Time) (took time.Duration) {
 	for end := time.Second; !from.Add(end).After(to); end += time.Second {

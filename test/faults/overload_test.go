@@ -35,6 +35,8 @@ const (
 	memoryLimit = (200 + 128 + 2*32 + 256) << 20
 	// Service returns as soon after a flood as a range does after a crash.
 	floodRecoveryLimit = drill.UserLimit
+	// No want of CPU excuses more than churn changes of hands for each range.
+	churn = 5
 )
 
 var floodFactor = flag.Float64("flood", 3, "how many times their capacity the nodes are offered in the test of overload")
@@ -82,7 +84,10 @@ func floodWithDiskPauses(t *testing.T, capacity float64, opts client.Options) {
 	// The first pause lasts 500 ms and comes before the node is overloaded, so that node may be
 	// replaced and get its leases back. The pauses together may cost no more than that.
 	nearZero := confinedRanges() / 100
-	if limit := nearZero + min(2*changes.lost(), 2*firstShare); changes.acquired > limit {
+	switch limit := nearZero + min(2*changes.lost(), 2*firstShare); {
+	case changes.acquired > churn*confinedRanges():
+		t.Errorf("%d leases changed hands, which is over %d for each range", changes.acquired, churn)
+	case changes.acquired > limit:
 		known.Failure(t, "flood-aftermath", fmt.Errorf("%d leases changed hands, and the limit is %d", changes.acquired, limit))
 	}
 }
@@ -104,6 +109,7 @@ func flood(t *testing.T, capacity float64, opts client.Options, meanwhile func(c
 	check(t, traffic.SetRate(sustainable(capacity)))
 	eased := time.Now()
 	ended := traffic.awaitNormal(t, eased, floodRecoveryLimit)
+	traffic.mustRecover(t, ended, sustainable(capacity))
 	traffic.Stop()
 
 	after := c.leaseChanges(t)

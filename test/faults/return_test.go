@@ -56,9 +56,13 @@ func TestRegionReturnsAtFullLoadToNewClients(t *testing.T) {
 	// The leases' return may itself upset the service, so only the seconds after it count.
 	home := back.Home.Truncate(time.Second) + time.Second
 	ended := traffic.awaitNormal(t, back.At.Add(home), drill.HomeLimit-home)
+	traffic.mustRecover(t, ended, full)
 
 	lost := c.leaseChanges(t).lost() - isolated.lost()
-	if t.Logf("the return cost %d leases", lost); lost > 0 {
+	switch t.Logf("the return cost %d leases", lost); {
+	case lost > churn*confinedRanges():
+		t.Errorf("that is over %d for each range", churn)
+	case lost > 0:
 		known.Failure(t, "return-at-full-load", errors.New("it may cost none, but for those that are handed home"))
 	}
 	report := traffic.finish(t)

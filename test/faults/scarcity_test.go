@@ -54,6 +54,9 @@ func TestAColdStartOnOneCoreKeepsItsLeases(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Logf("at most %d of %d ranges had a lease within %v", most, ranges, watchFor)
+	if most == 0 {
+		fell = errors.New("no range ever had a lease")
+	}
 	known.Failure(t, "cold-start-on-few-cores", fell)
 }
 
@@ -84,6 +87,9 @@ func TestCatchingUpOnSharedCoresGivesWayToRequests(t *testing.T) {
 	got := traffic.between(restarted, ended)
 	t.Logf("before the restart: %v", traffic.between(began, restarted))
 	t.Logf("from the restart on: %v", got)
+	if 10*got.answered < len(got.waits) {
+		t.Error("however short of CPU they are, the nodes must answer a tenth of the requests")
+	}
 	var slow error
 	if got.answered < len(got.waits) || got.waits.percentile(99) > plannedWait {
 		slow = fmt.Errorf("every request must be answered, and 99%% within %v", plannedWait)
