@@ -86,4 +86,11 @@ func TestATurnLooksAtOnlySomeOfManyReplicas(t *testing.T) {
 	if n.Replicas.Review(); n.Replicas.Due() <= n.loop.Now.Mono {
 		t.Error("the next did not look at the rest")
 	}
+
+	c.holdUp(2 * health.Tick)
+	n.loop.ReadClock()
+	n.Replicas.PokeAll()
+	if n.Replicas.Review(); n.Replicas.Due() <= n.loop.Now.Mono {
+		t.Error("a turn that came late did not make up for those that were missed")
+	}
 }

@@ -49,9 +49,11 @@ All of that work leads back to the first step. Two things filled the cores to be
 | G | It rations comparisons of logs in the same way. And a quorum that is only late does not make catching the others up urgent, which has no test of its own | `TestAMinorityThatIsShortOfCPUFetchesInTurn` |
 | H | A starved leader of a user range waits a lease's length more before it steps down, unless it has a rival. A starved node keeps sending entries to a late peer whose disk makes progress | `TestAStarvedLeaderWaitsALeaseLongerUnlessItHasARival`, `TestAStarvedNodeKeepsSendingToAPeerThatIsOnlyLate` |
 | I | A starved follower waits as much longer for the renewals of a leader that it hears | `TestAStarvedFollowerWaitsALeaseLongerForALeaderThatItHears` |
-| J | A turn looks at no more than 1,024 user ranges. System ranges have an agenda of their own | `TestATurnLooksAtOnlySomeOfManyReplicas` |
+| J | A turn looks at no more than 1,024 user ranges, or as many for each tick since the last turn. System ranges have an agenda of their own | `TestATurnLooksAtOnlySomeOfManyReplicas` |
 | K | A node stays starved for 15 s after its last lag, if it is still short of CPU | `TestANodeStaysStarvedBetweenLagsUntilItHasCPUAgain` |
 | L | A starved holder whose move must wait looks again only when it renews | `TestAStarvedHolderLooksAtALaggingTargetOnlyWhenItRenews` |
+| M | A starved follower that waits to be caught up looks again after 9.5 s, and not 1.5 s | `TestAStarvedFollowerThatIsBeingCaughtUpSeldomLooksAgain` |
+| N | The others wait for the first in line while it is campaigning, for up to 2 s by its dead leader's leases and not its load, or 4 s if they are starved. A returned node's few campaigns are rationed too, which has no test | `TestFirstInLineIsWaitedForThoughTheLastHolderHadFewRequests` |
 
 ## The first results
 
@@ -100,18 +102,38 @@ By then the machine was slower. Nine idle nodes with 12,000 ranges took 1.8 core
 - **K.** Through a whole return, all nine nodes were short of CPU, but only one to four were starved in most seconds. So most promises were still short when a garbage collection came.
 - **L.** Reviews rose from 13,000 a second to about 30,000 while leases waited to go home. With L they were still over 20,000, so it gains little by itself.
 
+Two more runs of A to L, one of them with the window that is described below, came when the machine was quieter. The three cores were 61% busy, and both kept 98% leased, failed nothing and had their leases home in 11 s.
+
+**The case itself failed five runs of five, and three of them collapsed.** The unchanged build was not run beside them.
+
+| Build | Busy before | Worst wait in the cut | Fewest leased after the heal | Failed |
+|---|---|---|---|---|
+| A to L | 87% | 10 s | 48% | 23,025 |
+| A to L, and N | 78% | 4.7 s | 94% | 0 |
+| A to N | 80% | 2.8 s | 53% | 15,286 |
+| A to N | 85% | 6.7 s | 89% | 0 |
+| A to N | 86% | 6.8 s | 2% | 68,592 |
+
+- **N.** By shortly after the heal, A to L had started 7,750 campaigns out of turn for leaders that were silent. The next run had 2,380 in all.
+- **M.** By the code, 40,000 returned replicas looked again 26,000 times a second, which is about what the trace had above its usual rate. Its gain was not measured.
+- **J's first form had a flaw**, which all five runs had. An overloaded node had three turns a second and 2,500 reviews, so it was mostly at the limit, and its renewals waited behind the rest. The limit now grows with the time between turns.
+
 ## What failed in the second attempt
 
 - **Waiting with no end.** At first H and I had no limit. The leaders of a region that was cut off then led for the whole cut, since their nodes stayed short of CPU.
-- **Making the last in line wait longer.** Over 2,000 campaigns in a cut came from the third in line, so it was made to wait for as long as the first was sending pre-votes. The count did not fall. Those nodes seem to have had shorter timeouts than the first in line, which was starved.
+- **N at first seemed to do nothing.** In a run of nine nodes, the third in line had shorter timeouts than the first, which was starved, and so went first all the same.
+- **N first added fixed times for starved nodes.** `TestTwoFaultsCostUnderTwoSeconds` then took 1.63 and 1.85 s in 22 tries, where 42 without N took at most 1.54 s. The times now go by the number of leases, and are the same as before for the case's.
+- **A window of 192 campaigns under way**, for ranges that no request waits for. Side by side, the cut's worst wait was 1.0 s with it and 1.3 s without. That is too little for one run to show, and it was not kept. It was not tried on full cores.
 - **Longer leases on starved nodes** were considered, and not built. Renewals are most of an idle node's work, so only this would help cores that are full with no requests. But a lease's length never falls within a tenure, and replicas date a range by it. Feeds' marks also rest on a renewal every 5 s.
 
 ## The cost
 
-A has no known cost. A node that dies while its peers are starved is replaced after 750 ms and not 250. A single user range that is stuck, on a node that is heard, can take 8 s longer to be replaced if its replicas are starved. On busy cores, leases take 35 s or more to go home.
+A has no known cost. A node that dies while its peers are starved is replaced after 750 ms and not 250. A single user range that is stuck, on a node that is heard, can take 8 s longer to be replaced if its replicas are starved. If the first in line cannot win a range while it campaigns for others, the next waits up to 2 s for it, or 4 s if starved. On busy cores, leases take 35 s or more to go home, and a node that had missed 80 MiB caught up in 69 s where it had taken 56 s.
 
 ## What is left
 
+- **The survivors need more than their share of the cores.** The kernel gives each of the 18 nodes 0.22 of a core. After the heal, a node with 2,500 leases had three turns a second on that, while one with none spent nearly as much on 45. Only moves relieve the first, and its lag has by then stopped them. Most of the second's work is heartbeats and frames, which do not slow down when CPU is short.
+- **A starved holder still stops renewing** once a majority's echoes are over a second old. In the worst run renewals fell to 570 a second, of 4,800. Renewing through that was not tried.
 - **Promises still lapse on full cores.** The heartbeats' own goroutine was held up for 300 to 700 ms, usually in a second with many garbage collections. No promise is relied on for that long, and one node has over 5% of the leases.
 - **A cold start still swings** on cores that cannot carry the renewals. An idle node's heartbeats wait for its loop.
 - **A region's loss makes requests wait until most of its elections are over.** They nearly all start before any lag shows, so one that a request comes to wait for cannot go ahead.

@@ -12,11 +12,11 @@ import (
 )
 
 func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
-	grace := r.grace()
+	grace, patience := r.grace(), r.patience(nodes(r.Self.Node))
 	// vacant is when the range was left without a working leader.
 	var vacant clock.Mono
 	var reason Reason
-	var storm time.Duration
+	var storm, slowestStorm time.Duration
 	switch leader := nodes(r.Leader.Node); {
 	case !r.Self.Votes():
 		return wait(Learning, clock.Never)
@@ -24,16 +24,17 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		vacant, reason = r.Since, NoLeader
 	case leader.Condition < health.Healthy:
 		vacant, reason = max(r.Since, now.Add(health.Silence-leader.Quiet)), LeaderSilent
-		storm = StormTime(r.Desc, leader.Work)
+		storm, slowestStorm = StormTime(r.Desc, leader.Work), stormOf(r.Desc, leader.Work.Leases)
 	default:
 		// This catches a single stuck range on a node whose heartbeats are fine.
 		vacant, reason = max(r.Promised, r.Since).Add(grace), Stuck
 		if now < vacant {
 			return wait(Following, onTick(vacant))
 		}
-		if now < vacant.Add(r.patience(nodes(r.Self.Node))) {
+		if now < vacant.Add(patience) && !r.Outdated {
 			return wait(Following, onTick(now.Add(grace)))
 		}
+		grace += patience // After a return every replica waits below, and looking again takes the CPU that would catch it up.
 	}
 
 	// A node that cannot work would win only to be replaced, and one that hears no
@@ -66,8 +67,12 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 	ahead, first := rank(r, nodes)
 	if ahead > 0 {
 		// The first in line is more likely to be busy than unable, above all while it is still starting other campaigns.
+		// It may be short of CPU however few requests the range's last holder had.
 		working := nodes(first.Node).CampaignedAt.Add(SplitVoteTime)
-		vacant = min(max(working, vacant.Add(storm/4)), vacant.Add(2*storm))
+		if patience > 0 {
+			working, slowestStorm = working.Add(slowestStorm/2), 2*slowestStorm
+		}
+		vacant = min(max(working, vacant.Add(storm/4)), vacant.Add(2*slowestStorm))
 	}
 	if turn := max(vacant, r.backoffUntil()).Add(time.Duration(ahead) * max(stagger, r.Reach)); now < turn {
 		return Decision{Reason: reason, Target: first, Next: turn}

@@ -6,6 +6,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
 func TestAStarvedLeaderWaitsALeaseLongerUnlessItHasARival(t *testing.T) {
@@ -63,5 +64,39 @@ func TestAStarvedHolderLooksAtALaggingTargetOnlyWhenItRenews(t *testing.T) {
 	s.nodes[3].Shedding = true
 	if d := s.decide(now); d.Next != now.Add(retryEvery) {
 		t.Errorf("while it sheds leases: got %+v", d)
+	}
+}
+
+func TestAStarvedFollowerThatIsBeingCaughtUpSeldomLooksAgain(t *testing.T) {
+	s := newScene(2, 1)
+	s.nodes[2].Starved, s.Promised, s.Outdated = true, now.Add(-time.Minute), true
+	if d := s.decide(now); d.Reason != CatchingUp || d.Next < now.Add(userTiming.Lease) {
+		t.Errorf("got %+v", d)
+	}
+	s.quiet(time.Second, 1)
+	if d := s.decide(now); !d.Fetch || d.Next > now.Add(userTiming.Grace) {
+		t.Errorf("once its leader is silent: got %+v", d)
+	}
+}
+
+func TestFirstInLineIsWaitedForThoughTheLastHolderHadFewRequests(t *testing.T) {
+	for _, c := range []struct {
+		name                  string
+		starved               bool
+		silent, sinceCampaign time.Duration
+		want                  Action
+	}{
+		{"it is still at work", false, time.Second, 0, Wait},
+		{"it has finished without this range", false, time.Second, SplitVoteTime + 3*stagger, Campaign},
+		{"or has only had a long turn", true, time.Second, SplitVoteTime + 3*stagger, Wait},
+		{"it is starved, and still at work", true, 2*longestStorm + 3*stagger, 0, Wait},
+		{"and has been for too long", true, 4*longestStorm + 3*stagger, 0, Campaign},
+	} {
+		s := newScene(5, 1)
+		s.nodes[1].Work.Leases, s.nodes[2].CampaignedAt, s.nodes[5].Starved = 5000, now.Add(-c.sinceCampaign), c.starved
+		s.quiet(health.Silence+c.silent, 1)
+		if d := s.decide(now); d.Action != c.want {
+			t.Errorf("%s: the last in line decides %+v", c.name, d)
+		}
 	}
 }

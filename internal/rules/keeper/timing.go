@@ -81,11 +81,16 @@ func Backoff(attempts int, share float64) time.Duration {
 // node with the given work change hands at once. A replica that took a slow election for a lost one would
 // start another, which ends the first and slows all the rest. A system range goes ahead of the storm.
 func StormTime(desc *ranges.Descriptor, holder health.Work) time.Duration {
+	// With few requests, the survivors usually have all their CPU for elections.
+	return stormOf(desc, min(holder.Leases, holder.Load))
+}
+
+// stormOf is StormTime for so many elections on busy cores.
+func stormOf(desc *ranges.Descriptor, elections int) time.Duration {
 	if desc.System() {
 		return 0
 	}
-	// With few requests, the survivors have all their CPU for elections.
-	return min(time.Duration(max(min(holder.Leases, holder.Load), 0))*stormShare, longestStorm)
+	return min(time.Duration(max(elections, 0))*stormShare, longestStorm)
 }
 
 // DistanceTime returns how much longer than ElectionTime a pre-vote and a vote take, with the given round trip and syncs.

@@ -159,7 +159,7 @@ func (r *Replica) Receive(m *consensus.Message, from *peer.Link) {
 	if m.Kind == consensus.PreVoteReply {
 		r.noteReply(m.From)
 	}
-	if m.Kind == consensus.Vote {
+	if m.Kind == consensus.Vote || m.Kind == consensus.PreVote {
 		from.CampaignedAt = s.Loop.Now.Mono
 	}
 	if m.Kind == consensus.Ping && r.Keeping.Reason != keeper.Following {

@@ -2,6 +2,7 @@ package replicas
 
 import (
 	"slices"
+	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -34,8 +35,8 @@ type schedule struct {
 	// fetches is how many more replicas may fetch in this tick, if the node is short of CPU.
 	fetches int
 
-	// refilledAt is when the budget last was.
-	refilledAt clock.Mono
+	// refilledAt is when the budget last was, and reviewedAt is the time of the last turn.
+	refilledAt, reviewedAt clock.Mono
 
 	// These are reused.
 	facts keeper.Range
@@ -142,7 +143,10 @@ func (s *Set) Review() {
 	plan, now := &s.schedule, s.Loop.Now.Mono
 	s.watchLeaders()
 	plan.budget.Elections = s.releaseCampaigns()
-	for pass, room := 0, reviewsPerTurn; pass < reviewPasses; pass++ {
+	// A node with few turns must still get through its reviews, or its renewals would queue until their leases had run out.
+	room := reviewsPerTurn * int(max(min(now.Sub(plan.reviewedAt), time.Minute)/health.Tick, 1))
+	plan.reviewedAt = now
+	for range reviewPasses {
 		s.Loop.Host.Process()
 		for plan.system.Next() <= now {
 			plan.due = append(plan.due, plan.system.Take().decide())

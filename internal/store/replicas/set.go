@@ -82,7 +82,7 @@ func (s *Set) StartTick() {
 	s.refused.release(fetches, s.schedule.fetches)
 	s.elections.refill(s.electionLag(), s.outOfTouch())
 	if s.Peers.AwaitsPings() {
-		s.elections.left = minElections // Each needless campaign costs four other nodes some work.
+		s.elections.left = s.Peers.Self.Lag.Spare(minElections) // Each needless campaign costs four other nodes some work.
 	}
 	s.RetryParked()
 }
