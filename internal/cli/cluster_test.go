@@ -76,6 +76,7 @@ func TestACommandActsOnlyOnAClusterThatHasMostOfItsAddresses(t *testing.T) {
 		step{args: drain(serveIn(t, "", "b"), serveIn(t, "b", "b")), out: drained},
 		step{args: drain(deadAddr, starting, serveIn(t, "b", "b", deadAddr, starting)), out: drained},
 		step{args: drain(deadAddr, serveIn(t, "b", "b", strings.Replace(deadAddr, "127.0.0.1", "localhost", 1))), out: drained},
+		step{args: drain(":1", serveIn(t, "b", "b", deadAddr)), out: drained},
 		step{args: drain(deadAddr, serveIn(t, "b", "b"), serveIn(t, "b", "b")), out: drained},
 	)
 }

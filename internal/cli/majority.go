@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -44,7 +45,7 @@ func resolve(ctx context.Context, addrs []string) (resolved []string) {
 	defer cancel()
 	for _, addr := range addrs {
 		host, port, _ := net.SplitHostPort(addr) // One that cannot be resolved matches nothing.
-		ips, _ := net.DefaultResolver.LookupHost(ctx, host)
+		ips, _ := net.DefaultResolver.LookupHost(ctx, cmp.Or(host, "localhost"))
 		for _, ip := range ips {
 			resolved = append(resolved, net.JoinHostPort(ip, port))
 		}

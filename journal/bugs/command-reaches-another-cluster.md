@@ -26,7 +26,7 @@ A silent address adds the same second to them.
 
 An address that was silent for that second, refused the connection or had a node that was starting could not object. So the same command line wrote to one cluster or the other, according to which was up.
 
-Now a command acts only on a cluster that has most of its addresses. An address counts if it names that cluster, or if that cluster has or once had a node there, which the answer to the health check lists. Names are resolved if they do not match as text.
+Now a command acts only on a cluster that has most of its addresses. An address counts if it names that cluster, or if that cluster has a node there or had one that was removed, which the answer to the health check lists. Names are resolved if they do not match as text.
 Two clusters cannot both have most of a list, so a command line always means the same one. Any one live address still does, if the others are those of its peers.
 
 Asking for every address, and not for most, was dropped. The cluster cannot know the address of a proxy, so one node's failure would stop every command that goes through proxies.
@@ -37,3 +37,5 @@ A node of 0.3 lists no addresses, and is believed as before. A list that has pas
 ## Tests
 
 `TestACommandKeepsToOneCluster` and `TestACommandActsOnlyOnAClusterThatHasMostOfItsAddresses` in `internal/cli`, and `TestAPutRefusesTheAddressesOfTwoClusters` in `test/faults`.
+
+An independent test of that change, by a model, found two lists that were refused. An address with no host, such as `:7000`, was not resolved, and now is. The address that a node has moved from is recorded nowhere, so it still counts against the cluster. The manual had said otherwise.
