@@ -104,7 +104,7 @@ By then the machine was slower. Nine idle nodes with 12,000 ranges took 1.8 core
 
 Two more runs of A to L, one of them with the window that is described below, came when the machine was quieter. The three cores were 61% busy, and both kept 98% leased, failed nothing and had their leases home in 11 s.
 
-**The case itself failed five runs of five, and three of them collapsed.** The unchanged build was not run beside them.
+**The case itself failed six runs of six, and four of them collapsed.** The last row is the old build, run straight after the final one.
 
 | Build | Busy before | Worst wait in the cut | Fewest leased after the heal | Failed |
 |---|---|---|---|---|
@@ -113,10 +113,12 @@ Two more runs of A to L, one of them with the window that is described below, ca
 | A to N | 80% | 2.8 s | 53% | 15,286 |
 | A to N | 85% | 6.7 s | 89% | 0 |
 | A to N | 86% | 6.8 s | 2% | 68,592 |
+| A to N, with J and N in their final forms | 92% | 10 s | 7% | 44,104 |
+| A | 96% | 10 s | 1% | 97,016 |
 
 - **N.** By shortly after the heal, A to L had started 7,750 campaigns out of turn for leaders that were silent. The next run had 2,380 in all.
 - **M.** By the code, 40,000 returned replicas looked again 26,000 times a second, which is about what the trace had above its usual rate. Its gain was not measured.
-- **J's first form had a flaw**, which all five runs had. An overloaded node had three turns a second and 2,500 reviews, so it was mostly at the limit, and its renewals waited behind the rest. The limit now grows with the time between turns.
+- **J's first form had a flaw**, which the first five runs had. An overloaded node had three turns a second and 2,500 reviews, so it was mostly at the limit, and its renewals waited behind the rest. The limit now grows with the time between turns.
 
 ## What failed in the second attempt
 

@@ -9,7 +9,7 @@
 **Cause.** In that longer run a node's allowance of elections was often at its least, and its syncs still took up to 1.4 s, which ended all its leases. By the measured cost of an idle node,
 so many ranges would need about all of those cores for renewals alone. [A later profile](../starved-cold-starts.md) agrees, and two rules ended the same churn in clusters that have the cores for their renewals. This one would have to stop acquiring, or renew less often, and neither was tried.
 
-[Making starved nodes keep what they have](lateness-undoes-leases.md) did not cure it. On a slower machine, one run won 516 leases and lost them. That page says why longer leases were not built.
+[Making starved nodes keep what they have](lateness-undoes-leases.md) did not cure it. Two runs won 516 and 4,641 leases, and lost them all. That page says why longer leases were not built.
 
 **Test.** `TestAColdStartOnOneCoreKeepsItsLeases`. A start that wins no lease at all counts as the bug too.
 
@@ -20,7 +20,7 @@ so many ranges would need about all of those cores for renewals alone. [A later 
 **Cause.** It was not traced. A leader slows its catching up of a follower when either reports strain, and requests may be waiting for the CPU before that. Since [catching up goes in paced batches](../returns.md), and requests have become cheaper, one run in the fault suite had a p99 of 190 ms.
 Of 13 more on a busy machine, five were within the limit of 400 ms, and the worst had 950 ms. No request failed.
 
-[Rationing catching up by lag](lateness-undoes-leases.md) did not cure it either. In one run p99 rose from 470 ms, which is over the limit already, to 1.7 s.
+[Rationing catching up by lag](lateness-undoes-leases.md) did not cure it either. In one run p99 rose from 470 ms, which is over the limit already, to 1.7 s. In another it rose from 220 to 500 ms.
 
 **Test.** `TestCatchingUpOnSharedCoresGivesWayToRequests`. It fails outright if under a tenth of the requests are answered.
 
