@@ -130,7 +130,7 @@ Two more runs of A to L, one of them with the window that is described below, ca
 
 ## The cost
 
-A has no known cost. A node that dies while its peers are starved is replaced after 750 ms and not 250. A single user range that is stuck, on a node that is heard, can take 8 s longer to be replaced if its replicas are starved. If the first in line cannot win a range while it campaigns for others, the next waits up to 2 s for it, or 4 s if starved. On busy cores, leases take 35 s or more to go home, and a node that had missed 80 MiB caught up in 69 s where it had taken 56 s.
+A has no known cost. A node that dies while its peers are starved is replaced after 750 ms and not 250. A single user range that is stuck, on a node that is heard, can take 1.5 s longer to be replaced if its replicas are starved. If the first in line cannot win a range while it campaigns for others, the next waits up to 2 s for it, or 4 s if starved. On busy cores, leases take 35 s or more to go home, and a node that had missed 80 MiB caught up in 69 s where it had taken 56 s.
 
 ## What is left
 
@@ -141,3 +141,11 @@ A has no known cost. A node that dies while its peers are starved is replaced af
 - **A region's loss makes requests wait until most of its elections are over.** They nearly all start before any lag shows, so one that a request comes to wait for cannot go ahead.
 - Clients' attempts rise to three to five times their requests while leases are missing.
 - A node with no leases and no requests used as much CPU during the cut as it had when it served. On each tick it looks through all its replicas for one that has a majority. Each change in a peer's condition has the keeper review every lease, and the allocator's survey took 4 to 8% in a collapse.
+
+## The patience was too long
+
+An independent test of this change, by a model, starved five nodes, killed two and cut one link. The leaders had lost their majority, but the replica that had one still heard them and so was no rival.
+With a patience of 8 s, all 160 such ranges went over 10 s without a lease, where they had taken under 4 s. With 3 s, two still did in one trial of two.
+It is now 1.5 s, and five trials took at most 5.9 to 8.6 s. In one of them a system range, which gets no patience, took 3.7 s. `TestAStarvedLeaderWithNoMajorityLeavesTimeForASuccessor` fails with 8 s.
+
+**The results above were measured with 8 s.** Some of their gain has probably gone with it.

@@ -99,7 +99,7 @@ func (r *Range) patience(self Node) time.Duration {
 	if !self.Starved || self.Leaving || r.Desc.System() {
 		return 0
 	}
-	return userTiming.Lease
+	return starvedPatience
 }
 
 // recheck has a wait looked at on each tick of the time that slow disks may have added to it,

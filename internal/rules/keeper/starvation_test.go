@@ -9,7 +9,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
-func TestAStarvedLeaderWaitsALeaseLongerUnlessItHasARival(t *testing.T) {
+func TestAStarvedLeaderWaitsLongerUnlessItHasARival(t *testing.T) {
 	for why, hinder := range map[Reason]func(s *scene, longer time.Duration){
 		DiskStalled: func(s *scene, longer time.Duration) { s.quiet(resignAfter+longer, 1) },
 		NoMajority:  func(s *scene, longer time.Duration) { s.quiet(resignAfter+longer, 2, 3, 4) },
@@ -22,8 +22,8 @@ func TestAStarvedLeaderWaitsALeaseLongerUnlessItHasARival(t *testing.T) {
 			change    func(*scene)
 			stepsDown bool
 		}{
-			{"nearly a lease longer", func(s *scene) { hinder(s, userTiming.Lease-1) }, false},
-			{"a whole lease longer", func(s *scene) { hinder(s, userTiming.Lease) }, true},
+			{"nearly all of its patience", func(s *scene) { hinder(s, starvedPatience-1) }, false},
+			{"all of its patience", func(s *scene) { hinder(s, starvedPatience) }, true},
 			{"with a rival", func(s *scene) { s.DoubtedAt = now }, true},
 			{"on a node that is leaving", func(s *scene) { s.nodes[1].Leaving = true }, true},
 			{"of a system range", func(s *scene) { s.Desc.Space = api.Space_SPACE_SYSTEM }, true},
@@ -42,15 +42,15 @@ func TestAStarvedLeaderWaitsALeaseLongerUnlessItHasARival(t *testing.T) {
 	}
 }
 
-func TestAStarvedFollowerWaitsALeaseLongerForALeaderThatItHears(t *testing.T) {
+func TestAStarvedFollowerWaitsLongerForALeaderThatItHears(t *testing.T) {
 	late := func(by time.Duration) func(*scene) {
 		return func(s *scene) {
 			s.nodes[2].Starved, s.Promised = true, now.Add(-userTiming.Grace-by)
 		}
 	}
 	checkDecisions(t, 2, 1, []decisionCase{
-		{"its renewal is late", late(userTiming.Lease - 1), Wait, Following, 0},
-		{"it is too late", late(userTiming.Lease), Campaign, Stuck, 0},
+		{"its renewal is late", late(starvedPatience - 1), Wait, Following, 0},
+		{"it is too late", late(starvedPatience), Campaign, Stuck, 0},
 		{"its node is silent", func(s *scene) { late(0)(s); s.quiet(time.Second, 1) }, Campaign, LeaderSilent, 0},
 	})
 }
@@ -70,7 +70,7 @@ func TestAStarvedHolderLooksAtALaggingTargetOnlyWhenItRenews(t *testing.T) {
 func TestAStarvedFollowerThatIsBeingCaughtUpSeldomLooksAgain(t *testing.T) {
 	s := newScene(2, 1)
 	s.nodes[2].Starved, s.Promised, s.Outdated = true, now.Add(-time.Minute), true
-	if d := s.decide(now); d.Reason != CatchingUp || d.Next < now.Add(userTiming.Lease) {
+	if d := s.decide(now); d.Reason != CatchingUp || d.Next < now.Add(starvedPatience) {
 		t.Errorf("got %+v", d)
 	}
 	s.quiet(time.Second, 1)
@@ -98,5 +98,15 @@ func TestFirstInLineIsWaitedForThoughTheLastHolderHadFewRequests(t *testing.T) {
 		if d := s.decide(now); d.Action != c.want {
 			t.Errorf("%s: the last in line decides %+v", c.name, d)
 		}
+	}
+}
+
+// The rest of the 10 s are for an election on cores that are full.
+func TestAStarvedLeaderWithNoMajorityLeavesTimeForASuccessor(t *testing.T) {
+	s := newScene(1, 1)
+	s.nodes[1].Starved = true
+	s.quiet(3*time.Second, 2, 3, 4)
+	if d := s.decide(now); d.Action != StepDown {
+		t.Errorf("after 3 s, with no rival that it can hear, it decides %+v", d)
 	}
 }

@@ -45,6 +45,8 @@ const (
 	// Followers that can replace it do so sooner, and when they cannot, stepping
 	// down early would only turn a shared hiccup into thousands of elections.
 	resignAfter = 2 * health.Silence
+	// starvedPatience is added to that on a node that is short of CPU. An election on full cores can take the rest of the 10 s.
+	starvedPatience = resignAfter
 
 	// deposeAfter is how quiet a leader must be for a follower to back another's
 	// campaign. It is well under Silence, since followers notice at different times.
