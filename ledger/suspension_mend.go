@@ -75,9 +75,16 @@ func (l *Ledger) mendHolds(ctx context.Context, m Merchant, balance int64) error
 	if _, err := m.parseNumbers(before.Ops[1], &counted.available, &counted.held, &counted.openHolds, new(int64)); err != nil {
 		return err
 	}
-	if counted.available+counted.held == balance && counted.held > held {
-		// Those funds may well have survived, and are then the only trace of the holds.
-		return m.damaged("holds of %d in all are missing: to give them up, delete %s", counted.held-held, key)
+	// Funds that fit the balance and not the holds may well have survived, and are then the only trace of some holds.
+	survived := counted.available+counted.held == balance && (counted.held != held || counted.openHolds != int64(len(open)))
+	missing := func(found int64) error {
+		if !survived || counted.held <= found {
+			return nil
+		}
+		return m.damaged("holds of %d in all are missing: to give them up, delete %s", counted.held-found, key)
+	}
+	if err := missing(held); err != nil {
+		return err
 	}
 	switch result, err := l.kv.Do(ctx, client.Batch{
 		If:   []client.Condition{client.ModRevision(key, client.Equal, before.Ops[1].Kvs[0].ModRevision)},
@@ -88,12 +95,24 @@ func (l *Ledger) mendHolds(ctx context.Context, m Merchant, balance int64) error
 	case !result.Succeeded:
 		return fmt.Errorf("%w: a hold of %s ended while they were added up", client.ErrUnavailable, m.Name())
 	}
-	mends, ctx := errgroup.WithContext(ctx)
+	mends, mending := errgroup.WithContext(ctx)
 	mends.SetLimit(purgeWrites)
 	for _, h := range open {
-		mends.Go(func() error { return l.mendHold(ctx, m, h) })
+		mends.Go(func() error { return l.mendHold(mending, m, h) })
 	}
-	return mends.Wait()
+	if err := mends.Wait(); err != nil {
+		return err
+	}
+	// Holds that had ended may have made up for those that are missing.
+	after, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{k.funds(heldField).Add(0)}})
+	if err != nil {
+		return err
+	}
+	damage := missing(after.Ops[0].Number)
+	if damage != nil {
+		_, err = l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Put(key, before.Ops[1].Kvs[0].Value)}})
+	}
+	return cmp.Or(err, damage)
 }
 
 // reviveHolds puts back the key of each hold that has only its due key.

@@ -127,6 +127,20 @@ func TestAnAccountThatHasLostBothKeysOfAHoldStaysSuspended(t *testing.T) {
 	s.wantFunds(1000, 0)
 }
 
+func TestAHoldThatHasEndedDoesNotPassForALostOne(t *testing.T) {
+	s, ctx := newMarket(t), t.Context()
+	l := s.ledger(nil)
+	check(t, errorOf(l.Hold(ctx, buyer, order("a", 600))))
+	takeBack(t, l, buyer, []string{dueHolds, openHolds}, func() {
+		check(t, errors.Join(l.Void(ctx, buyer, "a"), errorOf(l.Hold(ctx, buyer, order("b", 500)))))
+	})
+	for range 2 {
+		if _, err := l.Reconcile(ctx, buyer); !isDamage(err) {
+			t.Fatalf("got %v", err)
+		}
+	}
+}
+
 func TestAHoldThatHasEndedIsNotOpenedByItsOldKeys(t *testing.T) {
 	s, ctx := newMarket(t), t.Context()
 	l := s.ledger(nil)

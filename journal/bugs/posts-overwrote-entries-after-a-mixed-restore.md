@@ -36,13 +36,16 @@ Adding up is not enough to lift a suspension, since the keys between the head an
 That mend caused another bug, which the same test found. Working out the funds from `hold/` alone freed the holds whose keys there were lost, and erased the mismatch that had kept the account suspended.
 Each of a hold's two keys now brings back the other. If the funds fit the balance and still count more than the holds, the account stays suspended.
 
+A further independent test, by a model, got past that guard. A hold that had been voided came back from the backup, and made up for the lost one. The funds are now compared again once such holds are freed, and put back if they counted more.
+`TestAHoldThatHasEndedDoesNotPassForALostOne` failed before. The mend must free those holds after it has rewritten the funds, so one that is interrupted in between still loses the trace.
+
 ## Cost
 
 Those two commands read each such account, exit with 3 if it is damaged, and write its head even if that was not lost. On full disks, the release of part of an account is refused.
 
 ## What is left
 
-An account is not suspended if it is still in format 1, or if it lies wholly inside a lost span that stands for many small ones and has kept some keys. `reconcile` reports those. A lost day's mark goes unnoticed if a later one has survived. A program of 0.3 still gets a receipt from a surviving record while the account is suspended.
+An account is not suspended if it is still in format 1, or if it lies wholly inside a lost span that stands for many small ones and has kept some keys. `reconcile` reports those. A hold is freed with no report if the funds go back together with both of its keys, though its repeat then fails as damaged. A lost day's mark goes unnoticed if a later one has survived. A program of 0.3 still gets a receipt from a surviving record while the account is suspended.
 
 ## Tests
 
