@@ -27,7 +27,7 @@ const (
 type Budget struct {
 	feeds, relays, watches, shared, unshared, private, sessions *quota.Quota
 	// windows is for what sources may send ahead to the feeds that are busy, beyond the least that each call has.
-	windows *quota.Quota
+	windows *windows
 	// A change is read at its source, gathered at its consumer's node, perhaps kept there for the
 	// watches that share a feed, and then sent. No stage waits for an earlier one, so they cannot deadlock.
 	read, gathered, kept *quota.Quota
@@ -46,7 +46,7 @@ func NewBudget() *Budget {
 	b := &Budget{
 		feeds: count(maxFeeds, "feeds"), relays: count(maxFeeds, "relayed feeds"), watches: count(maxWatches, "watches"),
 		shared: count(maxShared, "watched ranges"), unshared: count(maxUnshared, "watches that are starting or behind"),
-		private: count(maxPrivate, "watches with feeds of their own"), windows: memory(2*stageBytes, "changes that are sent ahead"),
+		private: count(maxPrivate, "watches with feeds of their own"), windows: newWindows(memory(2*stageBytes, "changes that are sent ahead")),
 		sessions: memory(sessionBytes, "serving feeds"), read: memory(stageBytes, "reading changes"),
 		gathered: memory(stageBytes, "gathering changes"), kept: memory(stageBytes, "sharing changes"),
 	}

@@ -34,6 +34,7 @@ type gateway struct {
 	given atomic.Int64
 	// mostCredit is the most that one request has given.
 	mostCredit atomic.Int64
+	endedCalls atomic.Int64
 }
 
 func serveChangesOf(t *testing.T, size int) *gateway {
@@ -41,6 +42,7 @@ func serveChangesOf(t *testing.T, size int) *gateway {
 	cluster := follow.Cluster{
 		Locate: twoRanges,
 		Pull: func(ctx context.Context, _ ranges.NodeID, _ string) (api.Feed_PullClient, error) {
+			context.AfterFunc(ctx, func() { g.endedCalls.Add(1) })
 			return &endlessPull{gateway: g, ended: ctx.Err}, nil
 		},
 	}
@@ -142,6 +144,36 @@ func TestAPromptFeedKeepsUpBesideAsManySlowOnesAsItsCallerMayHave(t *testing.T) 
 			}
 		}
 	})
+}
+
+func TestStoppedFeedsGiveUpWideWindowsOnlyWhenOthersNeedThem(t *testing.T) {
+	for _, size := range []int{follow.AnnouncedBytes, 200 << 10} {
+		synctest.Test(t, func(t *testing.T) {
+			g := serveChangesOf(t, size)
+			// The caller's share is for one feed at 4 MB/s, whose two calls have up to 1 MB each.
+			g.budget.windows = newWindows(quota.New(2<<20*4/3, "memory"))
+			read := func(feed api.Feed_FollowClient, duration time.Duration) {
+				for began := time.Now(); time.Since(began) < duration; {
+					time.Sleep(time.Duration(size) * time.Second / 4_000_000)
+					if _, err := feed.Recv(); err != nil {
+						t.Fatal(err)
+					}
+				}
+			}
+			stopped := g.follow(t.Context(), 1)[0]
+			read(stopped, 3*time.Second)
+			time.Sleep(2 * quota.StallTime)
+			if ended := g.endedCalls.Load(); ended > 0 {
+				t.Errorf("%d calls were ended while nobody needed their memory", ended)
+			}
+			busy := g.follow(t.Context(), 1)[0]
+			read(busy, 3*time.Second)
+			if synctest.Wait(); g.endedCalls.Load() != 2 {
+				t.Errorf("%d calls were ended, want the two of the stopped feed", g.endedCalls.Load())
+			}
+			read(stopped, time.Second)
+		})
+	}
 }
 
 func TestABusyFeedGetsAWideWindowBesideQuietOnes(t *testing.T) {

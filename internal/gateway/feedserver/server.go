@@ -106,7 +106,9 @@ func (cfg Config) gather(ctx context.Context, caller quota.Caller, req *api.Feed
 		}
 		return cfg.Budget.gather(ctx, caller, bytes)
 	}
-	cluster.OpenWindow = func() follow.Claim { return cfg.Budget.windows.Open(caller) }
+	cluster.OpenWindow = func(delivered func() int64, end func()) follow.Claim {
+		return cfg.Budget.windows.open(caller, quota.Link{Moved: delivered, Cut: end})
+	}
 	err := follow.Run(onBehalfOf(ctx, caller), cluster, req, deliver)
 	if errors.Is(err, ctx.Err()) {
 		return status.FromContextError(ctx.Err()).Err()

@@ -58,7 +58,7 @@ func (f *follower) startCall(ctx context.Context, node ranges.NodeID) *call {
 	entry := f.detours.entry(node)
 	c := &call{node: node, entry: entry, addr: f.addrs[entry], turns: f.turns, delivered: &f.delivered, queued: make(chan struct{}, 1)}
 	c.firstCredit = min(max(f.BufferBytes/max(len(f.addrs), 1), minWindow), maxWindow)
-	report := func(e event) (taken bool) {
+	report := func(ctx context.Context, e event) (taken bool) {
 		select {
 		case f.events <- e:
 			return true
@@ -66,7 +66,7 @@ func (f *follower) startCall(ctx context.Context, node ranges.NodeID) *call {
 			return false
 		}
 	}
-	f.work.Go(func() { report(event{node: node, err: c.run(ctx, f.Cluster, report)}) })
+	f.work.Go(func() { report(ctx, event{node: node, err: c.run(ctx, f.Cluster, report)}) })
 	return c
 }
 
@@ -83,7 +83,7 @@ func (c *call) send(req *api.PullRequest) {
 	}
 }
 
-func (c *call) run(ctx context.Context, cluster Cluster, report func(event) bool) error {
+func (c *call) run(ctx context.Context, cluster Cluster, report func(context.Context, event) bool) error {
 	if c.addr == "" {
 		return fmt.Errorf("the address of node %d is not known yet", c.entry)
 	}
@@ -101,7 +101,7 @@ func (c *call) run(ctx context.Context, cluster Cluster, report func(event) bool
 
 	var claim Claim
 	if cluster.OpenWindow != nil {
-		claim = cluster.OpenWindow()
+		claim = cluster.OpenWindow(c.delivered.Load, cancel)
 		defer claim.Release()
 	}
 	window := newWindow(c.firstCredit, claim, c.delivered)
@@ -120,7 +120,7 @@ func (c *call) run(ctx context.Context, cluster Cluster, report func(event) bool
 		switch {
 		case resp.NextBytes == 0:
 			size := resp.SizeVT() // The feed may change the response.
-			if room.arrived(); !report(event{node: c.node, response: resp, release: room.release}) {
+			if room.arrived(); !report(ctx, event{node: c.node, response: resp, release: room.release}) {
 				return ctx.Err()
 			}
 			room = noReservation

@@ -41,7 +41,9 @@ type Cluster struct {
 	// BufferBytes is about how much may be on its way from all the nodes together.
 	BufferBytes int
 	// OpenWindow, if set in place of that, lets each call's window follow its traffic. It returns a claim to nothing yet.
-	OpenWindow func() Claim
+	// delivered rises by the bytes that the feed's consumer takes. end ends the call and releases the claim, and
+	// the feed makes the call again once its consumer reads.
+	OpenWindow func(delivered func() int64, end func()) Claim
 	// Reserve, if set, waits for room for an announced response. Its error ends the feed.
 	Reserve ReserveFunc
 }
