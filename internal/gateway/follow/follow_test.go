@@ -216,6 +216,40 @@ func TestASourceThatHangsHoldsUpNoOtherForLong(t *testing.T) {
 	})
 }
 
+// slowPull takes the given time to send each change that it has announced.
+type slowPull struct {
+	largePull
+	takes time.Duration
+}
+
+func (p *slowPull) Recv() (*api.PullResponse, error) {
+	if p.announced {
+		time.Sleep(p.takes)
+	}
+	return p.largePull.Recv()
+}
+
+func TestASourceOnASlowLinkLeavesTheOthersMostOfTheirTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const slow, fast, lasts = 450 * time.Millisecond, 5 * time.Millisecond, 5 * time.Second
+		cluster := largeChanges(128<<10, quota.New(1<<30, "memory"))
+		cluster.Pull = func(ctx context.Context, node ranges.NodeID, _ string) (api.Feed_PullClient, error) {
+			takes := map[ranges.NodeID]time.Duration{1: slow, 2: fast}[node]
+			return &slowPull{largePull{done: ctx.Done(), value: make([]byte, 128<<10)}, takes}, nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), lasts)
+		defer cancel()
+		got := 0
+		err := Run(ctx, cluster, new(api.FeedRequest), func(resp *api.FeedResponse) error {
+			got += len(resp.Changes)
+			return nil
+		})
+		if alone := int(lasts / fast); got < alone/2 {
+			t.Errorf("the feed got %d changes, where the fast source alone gives %d, and then: %v", got, alone, err)
+		}
+	})
+}
+
 // offeringPull offers one large change, and sends it slowly once it is asked for, unless it has hung.
 type offeringPull struct {
 	largePull

@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// A response is late if it comes at less than promptLink, in bytes a second, or takes longer than silence.
+const promptLink = 1_000_000
+
 // ReserveFunc waits for room for a response of the given size. The caller calls release once.
 type ReserveFunc func(ctx context.Context, bytes int) (release func(), _ error)
 
@@ -22,7 +25,7 @@ type reservation struct {
 var noReservation = reservation{func() {}, func() {}}
 
 // reserve waits for a turn with no limit, since the consumer sets the pace. A call whose response
-// is late keeps its room and loses its turn, so a source that hangs holds up no other for long.
+// is late keeps its room and loses its turn, so a source that is slow or hangs holds up no other for long.
 func (t turns) reserve(ctx context.Context, room ReserveFunc, bytes int) (reservation, error) {
 	select {
 	case t <- struct{}{}:
@@ -35,7 +38,7 @@ func (t turns) reserve(ctx context.Context, room ReserveFunc, bytes int) (reserv
 		passOn()
 		return noReservation, err
 	}
-	late := time.AfterFunc(silence, passOn)
+	late := time.AfterFunc(min(time.Duration(bytes)*time.Second/promptLink, silence), passOn)
 	return reservation{
 		arrived: func() { late.Stop() },
 		release: func() {
