@@ -15,6 +15,15 @@ Two rules came from reasoning, before any run:
 
 In one run each, the feed's marks trailed by under 1 s from 20 s on, after a rest of 8 s, and all 30 watches were current at 8 MB/s.
 
-**Cost.** A window takes 2.5 s to open fully. Two fields are new in `Pull`, and a node of 0.3 keeps its credit, so its calls keep their memory. A consumer that stops keeps what was on its way to it, and while 48 full windows of one caller are stopped, its other calls cannot grow.
+**Cost.** A window takes 2.5 s to open fully. Two fields are new in `Pull`, and a node of 0.3 keeps its credit, so its calls keep their memory.
 
 **Tests.** `TestAWindowFollowsItsTraffic` and `TestAStarvedWindowGrowsOnlyForAFastConsumer` in `internal/gateway/follow`, and `TestABusyFeedGetsAWideWindowBesideQuietOnes` in `internal/gateway/feedserver`.
+
+## Stopped feeds kept their wide windows
+
+An independent test of the gateway, by a model, let 20 feeds replay a backlog on nine nodes and then stop reading. The caller's next feed carried 4 of 5 MB/s, and its marks trailed by 11 s after 20 s. A window was resized only when its consumer took a response, so the stopped ones held the caller's whole share.
+
+Now, while any window is refused room, the node ends the calls that hold some for a feed that has delivered under 64 KiB in 3 s. The consumer keeps its connection and its feed, which makes those calls again when it reads, as after any broken call. Cutting the consumer's connection would also have ended its other calls.
+In one run the marks then trailed by under 1 s. `TestStoppedFeedsGiveUpWideWindowsOnlyWhenOthersNeedThem` in `internal/gateway/feedserver` fails if a refusal is not counted as a shortage.
+
+**Cost.** The sources read again what they had sent ahead, and a call that is made again may go through another node.

@@ -47,3 +47,12 @@ A call whose response has not come in 1 s now keeps its room and loses its turn.
 
 That brought the healthy ranges back in 1.0 s, but marks and the paused node's own keys still took 8.5 s. The call allowed the whole time for a slow link, though the announcement was old and nothing had been sent.
 So a response that waits to be asked for is now *offered*, and announced again when it leaves. An offer gets 1 s like any silence. `TestASourceThatHangsAfterAnOfferIsSoonReplaced` shows it.
+
+## A source on a slow link kept the turn
+
+An independent test of the gateway, by a model, slowed one source's link to 300 kB/s. Each of its responses took under 1 s, so it never lost the turn, and another region's changes were 13 s late after 20 s.
+A call now loses its turn once its response is later than it would be at 1 MB/s, or after 1 s. In one run those changes were then under 30 ms late. `TestASourceOnASlowLinkLeavesTheOthersMostOfTheirTime` got 21 changes of a possible 1,000 without that.
+
+A fixed 100 ms was tried first. With 150 slow feeds of 1 MB changes it raised the node's peak from 706 to 850 MiB, and 32 feeds were cut off in one of two runs, against one in a run without it. So large responses keep their second.
+
+**What is left.** A source that sends just over 1 MB/s, or whose responses are large and take about a second, still holds the turn for most of the time. That was not measured.
