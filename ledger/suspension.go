@@ -85,9 +85,9 @@ func (l *Ledger) liftSuspension(ctx context.Context, m Merchant) (was bool, _ er
 		return true, err
 	}
 	head := fmt.Appendf(nil, "%d %d %d %d %d %d", h.balance, h.seq, h.latest, h.written, h.copied, h.purged)
-	trial := New(withHead{l.kv, key, head})
+	trial, stillSuspended := New(withHead{l.kv, key, head}), client.ModRevision(key, client.Equal, stored.ModRevision)
 	if h.holding {
-		err = trial.mendHolds(ctx, m, h.balance)
+		err = trial.mendHolds(ctx, m, h.balance, stillSuspended)
 	}
 	if err == nil {
 		_, err = trial.audit(ctx, m, func(Entry) {}, trial.checkIDs)
@@ -105,7 +105,7 @@ func (l *Ledger) liftSuspension(ctx context.Context, m Merchant) (was bool, _ er
 	if len(value) == 0 && h.seq == 0 {
 		lift = client.Delete(key)
 	}
-	_, err = l.kv.Do(ctx, client.Batch{If: []client.Condition{client.ModRevision(key, client.Equal, stored.ModRevision)}, Then: []client.Op{lift}})
+	_, err = l.kv.Do(ctx, client.Batch{If: []client.Condition{stillSuspended}, Then: []client.Op{lift}})
 	return true, err
 }
 

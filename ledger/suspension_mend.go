@@ -49,7 +49,7 @@ func (l *Ledger) advanceHead(ctx context.Context, m Merchant, h *head) error {
 
 // mendHolds works out each hold's two keys from each other, and the funds from the holds. It then frees those whose ends are on record.
 // The funds come first, since reading the archive may start a check of the account.
-func (l *Ledger) mendHolds(ctx context.Context, m Merchant, balance int64) error {
+func (l *Ledger) mendHolds(ctx context.Context, m Merchant, balance int64, stillSuspended client.Condition) error {
 	k := m.keys()
 	key := k.of(fundsKey)
 	if err := l.reviveHolds(ctx, m); err != nil {
@@ -110,7 +110,7 @@ func (l *Ledger) mendHolds(ctx context.Context, m Merchant, balance int64) error
 	}
 	damage := missing(after.Ops[0].Number)
 	if damage != nil {
-		_, err = l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Put(key, before.Ops[1].Kvs[0].Value)}})
+		_, err = l.kv.Do(ctx, client.Batch{If: []client.Condition{stillSuspended}, Then: []client.Op{client.Put(key, before.Ops[1].Kvs[0].Value)}})
 	}
 	return cmp.Or(err, damage)
 }

@@ -47,8 +47,8 @@ All of that work leads back to the first step. Two things filled the cores to be
 | E | A starved node gives its peers the timeout of 750 ms, and promises as long | `TestAStarvedNodeGivesTheLongestTimeout` |
 | F | A node that is short of CPU halves its moves and catching up for each 8 ms of lag, four times at most until the lag is 250 ms | `TestWorkThatCanWaitGivesWayBeforeANodeIsStarved` |
 | G | It rations comparisons of logs in the same way. And a quorum that is only late does not make catching the others up urgent, which has no test of its own | `TestAMinorityThatIsShortOfCPUFetchesInTurn` |
-| H | A starved leader of a user range waits a lease's length more before it steps down, unless it has a rival. A starved node keeps sending entries to a late peer whose disk makes progress | `TestAStarvedLeaderWaitsALeaseLongerUnlessItHasARival`, `TestAStarvedNodeKeepsSendingToAPeerThatIsOnlyLate` |
-| I | A starved follower waits as much longer for the renewals of a leader that it hears | `TestAStarvedFollowerWaitsALeaseLongerForALeaderThatItHears` |
+| H | A starved leader of a user range waits a lease's length more before it steps down, unless it has a rival. A starved node keeps sending entries to a late peer whose disk makes progress | `TestAStarvedLeaderWaitsLongerUnlessItHasARival`, `TestAStarvedNodeKeepsSendingToAPeerThatIsOnlyLate` |
+| I | A starved follower waits as much longer for the renewals of a leader that it hears | `TestAStarvedFollowerWaitsLongerForALeaderThatItHears` |
 | J | A turn looks at no more than 1,024 user ranges, or as many for each tick since the last turn. System ranges have an agenda of their own | `TestATurnLooksAtOnlySomeOfManyReplicas` |
 | K | A node stays starved for 15 s after its last lag, if it is still short of CPU | `TestANodeStaysStarvedBetweenLagsUntilItHasCPUAgain` |
 | L | A starved holder whose move must wait looks again only when it renews | `TestAStarvedHolderLooksAtALaggingTargetOnlyWhenItRenews` |
@@ -148,4 +148,4 @@ An independent test of this change, by a model, starved five nodes, killed two a
 With a patience of 8 s, all 160 such ranges went over 10 s without a lease, where they had taken under 4 s. With 3 s, two still did in one trial of two.
 It is now 1.5 s, and five trials took at most 5.9 to 8.6 s. In one of them a system range, which gets no patience, took 3.7 s. `TestAStarvedLeaderWithNoMajorityLeavesTimeForASuccessor` fails with 8 s.
 
-**The results above were measured with 8 s.** Some of their gain has probably gone with it.
+**The table of changes and the results above are those with 8 s.** Some of their gain has probably gone with it.

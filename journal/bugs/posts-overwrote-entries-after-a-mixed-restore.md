@@ -37,7 +37,8 @@ That mend caused another bug, which the same test found. Working out the funds f
 Each of a hold's two keys now brings back the other. If the funds fit the balance and still count more than the holds, the account stays suspended.
 
 A further independent test, by a model, got past that guard. A hold that had been voided came back from the backup, and made up for the lost one. The funds are now compared again once such holds are freed, and put back if they counted more.
-`TestAHoldThatHasEndedDoesNotPassForALostOne` failed before. The mend must free those holds after it has rewritten the funds, so one that is interrupted in between still loses the trace.
+`TestAHoldThatHasEndedDoesNotPassForALostOne` failed before. The mend must free those holds after it has rewritten the funds, so the trace is still lost if it is interrupted in between, or if another `reconcile` then ends the suspension. A review by a model saw that the funds could then be put back over a live account, so that write now requires the suspension. No test has that race.
+The review also found that a lost hold still escapes if ended ones equal it in number and sum. And funds from the backup can pass for survivors, which keeps a sound account suspended until they are deleted.
 
 ## Cost
 

@@ -56,3 +56,8 @@ A call now loses its turn once its response is later than it would be at 1 MB/s,
 A fixed 100 ms was tried first. With 150 slow feeds of 1 MB changes it raised the node's peak from 706 to 850 MiB, and 32 feeds were cut off in one of two runs, against one in a run without it. So large responses keep their second.
 
 **What is left.** A source that sends just over 1 MB/s, or whose responses are large and take about a second, still holds the turn for most of the time. That was not measured.
+
+## Mistakes in the fix
+
+We found three ourselves. The stream's context was cached before the guard had added the caller's rights, which failed a test of those rights. A response that was cancelled before its delivery kept its claim, which failed `TestPausedFeedsShareABudget` in one run of twenty.
+And a watch that waited for its stream to be written could be kept waiting by that stream's later responses. `TestAWatchDoesNotWaitForItsStreamsLaterResponses` covers that.

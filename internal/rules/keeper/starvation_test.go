@@ -70,7 +70,7 @@ func TestAStarvedHolderLooksAtALaggingTargetOnlyWhenItRenews(t *testing.T) {
 func TestAStarvedFollowerThatIsBeingCaughtUpSeldomLooksAgain(t *testing.T) {
 	s := newScene(2, 1)
 	s.nodes[2].Starved, s.Promised, s.Outdated = true, now.Add(-time.Minute), true
-	if d := s.decide(now); d.Reason != CatchingUp || d.Next < now.Add(starvedPatience) {
+	if d := s.decide(now); d.Reason != CatchingUp || d.Next < now.Add(userTiming.Grace+starvedPatience) {
 		t.Errorf("got %+v", d)
 	}
 	s.quiet(time.Second, 1)
