@@ -107,7 +107,7 @@ A probe then synced a file 20 times a second. It showed that the earlier finding
 The host took about 0.1 cores meanwhile. Why the virtual disk slows down is not known.
 
 So the suite now runs in phases. The 19 small tests run first, in four lanes. The 19 with little margin follow, one at a time, under `//lanes:quiet`. Then come the parallel tests.
-The bulk writers run last, beside eight wide tests. Running those eight apart too would cost about five more minutes.
+The bulk writers run last, beside eight wide tests. Running those eight apart too would cost about five more minutes, which [was later paid](bugs/bulk-writes-stalled-the-other-lane.md).
 
 By the recorded times, the phases add about five minutes. To pay for that, the longest packages start first, and the race detector has all the cores, which should save about four.
 Both figures are estimates.

@@ -80,7 +80,7 @@ func someCPUs(count int) (cpus []uint64) {
 
 func TestJobsThatOverlapCannotDisturbEachOther(t *testing.T) {
 	mayOverlap := func(a, b needs) bool {
-		return slices.Contains([][2]needs{{small, small}, {wide, wide}, {wide, disk}, {disk, wide}}, [2]needs{a, b})
+		return slices.Contains([][2]needs{{small, small}, {wide, wide}}, [2]needs{a, b})
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		cpus := someCPUs(rapid.IntRange(1, 40).Draw(t, "cores"))
@@ -121,13 +121,13 @@ func TestJobsThatOverlapCannotDisturbEachOther(t *testing.T) {
 	})
 }
 
-func TestBulkWritersRunLastAndBesideTheWideJobs(t *testing.T) {
+func TestBulkWritersRunLastAndAlone(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
 		began, got := time.Now(), map[string]string{}
 		jobs := []job{
 			{[]string{"a"}, wide}, {[]string{"b"}, disk}, {[]string{"c"}, disk}, {[]string{"d"}, small}, {[]string{"e"}, small},
-			{[]string{"f"}, quiet}, {[]string{"g"}, parallel},
+			{[]string{"f"}, quiet}, {[]string{"g"}, parallel}, {[]string{"h"}, wide},
 		}
 		runInLanes(jobs, someCPUs(32), defaultLanes, func(j job, l lane) {
 			mu.Lock()
@@ -137,7 +137,7 @@ func TestBulkWritersRunLastAndBesideTheWideJobs(t *testing.T) {
 		})
 		want := map[string]string{
 			"d": "8 cores at 0s", "e": "8 cores at 0s", "f": "16 cores at 1s", "g": "32 cores at 2s",
-			"a": "16 cores at 3s", "b": "16 cores at 3s", "c": "16 cores at 4s",
+			"a": "16 cores at 3s", "h": "16 cores at 3s", "b": "16 cores at 4s", "c": "16 cores at 5s",
 		}
 		if !maps.Equal(got, want) {
 			t.Errorf("the jobs got %v", got)

@@ -9,8 +9,8 @@
 //	//lanes:quiet     half of the cores and nothing beside it, if a slow sync could fail it
 //	//lanes:machine   every core, and nothing beside it
 //	t.Parallel()      every core, shared with the other parallel tests
-//	//lanes:disk      half of the cores, for a test that writes in bulk
-//	//lanes:wide      the other half, beside the tests that write in bulk
+//	//lanes:wide      half of the cores, beside another such test
+//	//lanes:disk      half of the cores and nothing beside it, for a test that writes in bulk
 //
 // It fails unless every test that go test lists has run to its end.
 package main
@@ -52,9 +52,9 @@ const (
 	usage = `Runs the fault suite on several sets of cores at once. Run it from the repository's root.
 
   go run ./test/faults/lanes
-  go run ./test/faults/lanes -lanes 2 -run 'Failover|Overload' -- -count 3
+  go run ./test/faults/lanes -lanes 2 -run 'Failover|Overload' -- -test.count 3
 
-What follows -- is passed to each go test.
+What follows -- is passed to each run of the test program.
 
 `
 )
@@ -158,16 +158,16 @@ func listTests(ctx context.Context) ([]string, error) {
 
 // suite runs jobs, from any goroutine, and collects their results.
 type suite struct {
-	binary       string
-	machineCores int
-	began        time.Time
+	binary, testProgram string
+	machineCores        int
+	began               time.Time
 
 	// mu guards results, and keeps one job's output from falling into another's.
 	mu      sync.Mutex
 	results *results
 }
 
-// newSuite builds the program under test in dir.
+// newSuite builds the program under test in dir, and the tests too, which go test would link again for each job.
 func newSuite(ctx context.Context, dir string, tests []string) (*suite, error) {
 	cores, err := lab.MachineCores()
 	if err != nil {
@@ -177,7 +177,11 @@ func newSuite(ctx context.Context, dir string, tests []string) (*suite, error) {
 	if out, err := exec.CommandContext(ctx, "go", "build", "-o", binary, "./cmd/leasekeeper").CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("building leasekeeper: %w\n%s", err, out)
 	}
-	return &suite{binary: binary, machineCores: cores, began: time.Now(), results: newResults(tests)}, nil
+	testProgram := filepath.Join(dir, "faults.test")
+	if out, err := exec.CommandContext(ctx, "go", "test", "-c", "-tags", "faults", "-o", testProgram, suiteDir).CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("building the tests: %w\n%s", err, out)
+	}
+	return &suite{binary: binary, testProgram: testProgram, machineCores: cores, began: time.Now(), results: newResults(tests)}, nil
 }
 
 func (s *suite) run(j job, l lane) {
@@ -186,10 +190,13 @@ func (s *suite) run(j job, l lane) {
 		name = fmt.Sprint("the group of ", len(j.tests), " parallel tests")
 	}
 	cmd := exec.Command("taskset", slices.Concat([]string{
-		"-c", l.String(), "go", "test", "-tags", "faults", "-count", "1", "-v", "-timeout", "70m", "-parallel", strconv.Itoa(parallelTests),
-		"-run", "^(" + strings.Join(j.tests, "|") + ")$", suiteDir, "-binary", s.binary,
+		"-c", l.String(), s.testProgram, "-test.v", "-test.paniconexit0", "-test.timeout", "70m", "-test.parallel", strconv.Itoa(parallelTests),
+		"-test.run", "^(" + strings.Join(j.tests, "|") + ")$", "-binary", s.binary,
 	}, flag.Args())...)
-	cmd.Env = append(os.Environ(), fmt.Sprint(lab.MachineCoresVariable, "=", s.machineCores))
+	cmd.Dir = suiteDir
+	// A node that outlives a crashed test must not hold up the suite by keeping its output open.
+	cmd.WaitDelay = time.Minute
+	cmd.Env = append(cmd.Environ(), fmt.Sprint(lab.MachineCoresVariable, "=", s.machineCores))
 	var output bytes.Buffer
 	cmd.Stdout = &output
 	if l.only {

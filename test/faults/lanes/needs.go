@@ -21,8 +21,8 @@ const (
 	parallel needs = 1 << iota
 	// wide tests get half of the machine, since a narrow lane could not carry them.
 	wide
-	// disk tests write in bulk, which can make every sync on the machine a hundred times slower.
-	// They are wide and run last. Only a wide test runs beside one, so it must allow for slow syncs.
+	// disk tests write in bulk, which can hold up every sync on the machine for seconds.
+	// They get half of the machine, and run last, with nothing beside them.
 	disk
 	// quiet tests have little margin for a slow sync. They get half of the machine, while the other half idles.
 	quiet
@@ -67,7 +67,7 @@ func (n needs) String() string {
 // those that its directives name, and those of everything that it calls.
 //
 // Calls are matched by name alone. That can only add needs, which costs time and
-// weakens no test: one that is wrongly taken for parallel is still run alone by go test.
+// weakens no test: one that is wrongly taken for parallel is still run alone by the test program.
 func readNeeds(dir string) (map[string]needs, error) {
 	paths, err := filepath.Glob(filepath.Join(dir, "*_test.go"))
 	if err != nil {

@@ -9,7 +9,7 @@ import (
 	"sync"
 )
 
-// A job is one run of go test.
+// A job is one run of the test program.
 type job struct {
 	tests []string
 	// needs has only the strictest of the tests' needs.
@@ -78,9 +78,10 @@ func runInLanes(jobs []job, cpus []uint64, lanes int, run func(job, lane)) {
 	if lanes > 1 {
 		running.Go(func() { q.drain(secondHalf, wide) })
 	}
-	q.drain(firstHalf, disk)
 	q.drain(firstHalf, wide)
 	running.Wait()
+
+	q.drain(lane{cpus: firstHalf.cpus, only: true}, disk)
 }
 
 // queue hands out jobs in order, to any goroutine.
