@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/ops/backup"
 	"tallybrook.example/leasekeeper/internal/testkit/instant"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 )
@@ -38,6 +39,8 @@ type disturbance struct {
 	name string
 	// before and during may be nil. Faults are healed, and nodes started, after the backup.
 	before, during func(*testing.T, cluster)
+	// pinned means that during waits for the copy to begin, and that the backup must keep that instant.
+	pinned bool
 	// outlasted means that the backup must still be running when during returns.
 	outlasted bool
 	// rate, if set, makes the copy slower than usual.
@@ -114,16 +117,28 @@ func TestABackupIsOneInstantThroughFreezesAndRestarts(t *testing.T) {
 	)
 }
 
-// Each pin must outlast its replica, and the snapshots that go in beside it.
+func decommissionLast(wait string) func(*testing.T, cluster) {
+	return func(t *testing.T, c cluster) {
+		must(c.runCLI("node", "decommission", wait, estate{cluster: c}.firstID(t, c.Nodes[len(c.Nodes)-1])))(t)
+	}
+}
+
+// The cut falls among the moves.
 func TestABackupIsOneInstantWhileReplicasMove(t *testing.T) {
 	t.Parallel()
-	decommission := func(t *testing.T, c cluster, wait string) {
-		must(c.runCLI("node", "decommission", wait, estate{cluster: c}.firstID(t, c.Nodes[instantNodes])))(t)
-	}
 	newClusterOf(t, instantNodes+1, instantRanges).judgeBackups(t, disturbance{
-		name: "a node is decommissioned", outlasted: true, rate: "10kB",
-		before: func(t *testing.T, c cluster) { decommission(t, c, "--wait=false") },
-		during: func(t *testing.T, c cluster) { decommission(t, c, "--max-wait=1m") },
+		name: "a node is being decommissioned", rate: "10kB",
+		before: decommissionLast("--wait=false"), during: decommissionLast("--max-wait=1m"),
+	})
+}
+
+// Each pin must outlast its replica, and the snapshots that go in beside it. The probes are 150 kB,
+// of which 64 KiB may be read at once, so the copy takes over the minute that the moves are allowed.
+func TestABackupKeepsItsInstantThroughAWholeDecommission(t *testing.T) {
+	t.Parallel()
+	newClusterOf(t, instantNodes+1, instantRanges).judgeBackups(t, disturbance{
+		name: "a node is decommissioned", pinned: true, outlasted: true, rate: "1300B",
+		during: decommissionLast("--max-wait=1m"),
 	})
 }
 
@@ -178,15 +193,26 @@ func (c cluster) judgeBackups(t *testing.T, disturbances ...disturbance) {
 			d.before(t, c)
 		}
 		dirs[i], floors[i] = t.TempDir(), traffic.Floor()
-		backup := c.begin(t, "backup", dirs[i], "--timeout=2s", "--parallel=2", "--rate="+cmp.Or(d.rate, "80kB"))
+		command := c.begin(t, "backup", dirs[i], "--timeout=2s", "--parallel=2", "--rate="+cmp.Or(d.rate, "80kB"))
+		var copying time.Time
+		if d.pinned {
+			copying = c.awaitCopy(t, dirs[i])
+		}
 		if d.during != nil {
 			c.holdUpTo(t, 60*time.Millisecond) // The cut and its marks come at about this time.
 			d.during(t, c)
+			t.Logf("%s: that was over after %v", d.name, round(time.Since(command.began)))
 			if _, err := os.Stat(filepath.Join(dirs[i], "manifest")); err == nil && d.outlasted {
 				t.Fatalf("%s: the backup was over too soon", d.name)
 			}
 		}
-		backup.finish(t)
+		command.finish(t)
+		if d.pinned {
+			saved := must(backup.Verify(c.ctx, dirs[i], backup.Options{Timeout: time.Minute, Patience: time.Minute}, new(backup.Progress)))(t)
+			if saved.Instant.After(copying) {
+				t.Errorf("%s: the backup lost its pins, and began again at %v", d.name, saved.Instant)
+			}
+		}
 		check(t, c.Heal(c.ctx))
 		c.startDead(t)
 	}
@@ -206,6 +232,17 @@ func (c cluster) judgeBackups(t *testing.T, disturbances ...disturbance) {
 			t.Logf("%s: the restored cluster has %d steps, and none is out of order", d.name, steps)
 		}
 	}
+}
+
+// awaitCopy returns a time by which a backup had chosen its instant, which it does before it makes a data file.
+func (c cluster) awaitCopy(t *testing.T, dir string) time.Time {
+	c.within(t, settleTimeout, func(context.Context) error {
+		if len(must(filepath.Glob(filepath.Join(dir, "data*")))(t)) == 0 {
+			return errors.New("the backup has no data file")
+		}
+		return nil
+	})
+	return time.Now()
 }
 
 func (c cluster) startInstantTraffic(t *testing.T) *instant.Traffic {
