@@ -125,8 +125,8 @@ func TestARestoreThatIsInterruptedAndRepeated(t *testing.T) {
 	}
 
 	const partial = "only part of"
-	fresh.expect(1, partial, "get", "--timeout=1s", "a")
-	fresh.expect(1, partial, "put", "--timeout=1s", "a", "too soon")
+	fresh.expectRefusal(partial, "get", "--timeout=1s", "a")
+	fresh.expectRefusal(partial, "put", "--timeout=1s", "a", "too soon")
 	fresh.expect(3, "not ready", "status", "--check")
 	fresh.expect(1, partial, "backup", t.TempDir())
 	fresh.expect(1, "holds part of backup "+source.ID, "restore", other)

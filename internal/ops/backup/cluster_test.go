@@ -81,6 +81,20 @@ func (c cluster) expect(code int, want string, args ...string) {
 	}
 }
 
+// expectRefusal is for a command that repeats a refused request until its time is up. If that is
+// while a repeat is on its way, it can only say that it has had no answer, and so it is run again.
+func (c cluster) expectRefusal(want string, args ...string) {
+	c.t.Helper()
+	const tries = 20
+	code, out := command(c.t.Context(), "", c.flags(args...)...)
+	for try := 1; try < tries && code != 0 && strings.Contains(out, "no answer yet"); try++ {
+		code, out = command(c.t.Context(), "", c.flags(args...)...)
+	}
+	if code != 1 || !strings.Contains(out, want) {
+		c.t.Fatalf("%q exited %d, want 1 and %q:\n%s", args, code, want, out)
+	}
+}
+
 func (c cluster) create(layout string) {
 	c.t.Helper()
 	if code, out := command(c.t.Context(), layout, c.flags("init", "-")...); code != 0 {

@@ -93,7 +93,7 @@ func TestMachinesShareABackupAndItsRestore(t *testing.T) {
 	fresh.together("0/5 1/5 2/5 4/5", "opens once", "restore", dir)
 	fresh.expect(0, "finished too: [3]", "restore", dir, "--shard=1/5")
 	fresh.expect(0, "finished too: [0 1 2]", "restore", dir, "--shard=3/4")
-	fresh.expect(1, "only part of", "get", "--timeout=1s", "a")
+	fresh.expectRefusal("only part of", "get", "--timeout=1s", "a")
 	fresh.expect(0, "restored backup", "restore", dir, "--shard=3/5")
 	sameKeys(t, everything(t, fresh.dial()), everything(t, kv))
 	fresh.expect(0, "already, and was not changed", "restore", dir, "--shard=0/5")
