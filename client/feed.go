@@ -69,8 +69,7 @@ type Feeder interface {
 }
 
 // Feed yields every committed change to the keys in span, and marks. Those come up to twice a second,
-// and at least every 6.5 s while every range has a leaseholder and its transactions finish.
-// A feed that resumes must first catch up.
+// and at least every 6.5 s while every range has a leaseholder.
 //
 // The changes to each key group come in order, and one feed never repeats any. A feed that
 // resumes from a mark's cursor has every change whose Timestamp is above the mark's Time,

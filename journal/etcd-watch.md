@@ -17,8 +17,8 @@ A watch that pretended otherwise would skip events after a reconnect, and say no
 | A request for progress | Each watch answers for itself | etcd's single answer would give one group's revision to another's watch |
 
 To start from a revision, a watch tries cursors that are 5 s, 1, 5, 20 and 55 minutes old, and then the beginning. One will do if the range's first change after it has that revision or a lower one.
-An index by revision would have cost every write something, for a call that is rare. The price is that a revision from 55 to 60 minutes ago may be called compacted although it is still kept.
+An index by revision would have cost every write something, for a call that is rare. The price is that a revision from 55 to 60 minutes ago may be called compacted although it is still kept. That [has since been fixed](bugs/watches-missed-events.md), as `TestAWatchFindsAnyRevisionThatIsKept` shows.
 
-Each watch is a feed of its own, so a node takes only 128. Sharing one feed among watches was not built.
+Each watch is a feed of its own, so a node takes only 128. Sharing one feed among watches [came later](bugs/a-node-served-few-watches.md).
 
 etcd's Go client takes the cancellation of a running watch for its own, and closes the channel with no error. So any failure after a watch has been created, other than compaction, ends the whole stream.

@@ -51,3 +51,4 @@ and the log explained both. One was a hot lease that moved three times in 4 s. T
 One weakness is known. After a long queue, a client's spare window is an equal share among all that have any request open. If its requests then take longer than
 200 ms plus its round trip, its rate stops growing although nothing is queued. Sharing only among the clients that have a backlog was not tried.
 By the code, a queue has that effect for only 2 s. After that it is the window's usual limit on slow answers, which `TestANodeThatAnswersPromptlyOffersAllOfTheSpareWindow` shows, and it ends when they do.
+`TestALongQueueNarrowsTheSpareWindowOnlyForAWhile` confirms the 2 s. So the queue's effect is a passing limit on speed, and has no mark.

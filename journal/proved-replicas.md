@@ -107,3 +107,5 @@ most of them because two nodes serve under one lease. With the rule, it found th
 
 Two gaps stayed open at first. [A holder could die before it told of a name's commit](bugs/name-commits-and-its-holder-dies.md), and [voters that missed a range's first names counted any disk](bugs/unfinished-finalize-forks.md).
 Making the roll strict at its first name would have closed the second, but the first entry often names only the holder, and the range would then need every voter.
+
+A majority that needs a rebooted machine still waits, which is `waits-after-a-reboot`. No fix is possible without risking a write: to the replicas that run, a disk that was restored looks just like one that was not.

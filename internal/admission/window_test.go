@@ -114,3 +114,29 @@ func TestANodeThatHasJustHadALongQueueOffersOnlyEqualShares(t *testing.T) {
 		t.Errorf("the spare window is %d", spare)
 	}
 }
+
+func TestALongQueueNarrowsTheSpareWindowOnlyForAWhile(t *testing.T) {
+	n := newNode(t, 0)
+	clients := []*Client{n.NewClient(nil), n.NewClient(nil)}
+	n.add(clients[0], "", balance, 10*SpareWindow)
+	n.pass(longQueue + 1)
+	// From then on, each client has SpareWindow posts in flight at all times, which are answered promptly.
+	const replication = WindowTime / 4
+	spareAfter := func(d time.Duration) uint32 {
+		for range d / replication {
+			replicating := n.start()
+			n.pass(replication)
+			for _, j := range replicating {
+				j.Finish(0)
+			}
+			for _, cl := range clients {
+				n.add(cl, "", post, SpareWindow)
+			}
+		}
+		spare, _ := clients[1].Window()
+		return spare
+	}
+	if soon, later := spareAfter(waryFor-WindowTime), spareAfter(2*WindowTime); soon != SpareWindow/2 || later != SpareWindow {
+		t.Errorf("the spare window is %d, and then %d", soon, later)
+	}
+}

@@ -13,9 +13,8 @@ import (
 
 const followHelp = `With --follow it takes a first copy, called a base, and then saves every change
 until it is stopped, so that 'restore --at' can go back to any moment. At most the
-last 15 seconds of writes are unsaved, while every range has a leaseholder and the
-storage can be reached. Run again, it goes on from where it stopped, so long as the
-nodes still have the changes. Otherwise it takes a new base.
+last 15 seconds of writes are unsaved. Run again, it goes on from where it stopped,
+so long as the nodes still have the changes. Otherwise it takes a new base.
 Every node reports the backup's age in its metrics, until --forget.
 
 On SIGTERM or Ctrl-C it first saves every write that has been acknowledged, and

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -400,9 +399,14 @@ func TestALastWriteIsSavedThoughAnEarlierTrustedStartWasDatedAhead(t *testing.T)
 	}
 }
 
-func TestALastWriteIsSavedThoughWordOfATrustedStartIsLost(t *testing.T) {
-	// These processes' IDs are small, as if their clocks were far behind. Release 0.3 relays nothing.
-	known.Failure(t, "trusted-start-goes-unheard", errors.Join(lossAfterTwoTrustedStarts(t, 1<<40, true), lossAfterTwoTrustedStarts(t, 1, false)))
+func TestALastWriteIsSavedThoughNobodyRelaysWordOfATrustedStart(t *testing.T) {
+	// Release 0.3 relays nothing.
+	known.Failure(t, "trusted-start-goes-unheard", lossAfterTwoTrustedStarts(t, 1, false))
+}
+
+func TestALastWriteIsSavedThoughATrustedStartIsDatedBeforeAnEarlierOne(t *testing.T) {
+	// These processes' IDs are small, as if their clocks were far behind.
+	known.Failure(t, "trusted-start-dated-behind", lossAfterTwoTrustedStarts(t, 1<<40, true))
 }
 
 func TestTrustSettlesOnceTheClockHasPassedItsLatestStart(t *testing.T) {

@@ -11,4 +11,4 @@
 In the simulation the locks last 1.3 s behind an idle driver, and 0.7 s behind one that was busy, so that would be enough with its round trips. But it delays the first transaction after every idle spell, and its peers must first switch to the shorter timeout.
 It cannot be enough at 200 ms: the shortest timeout of 250 ms and those four round trips already pass a second.
 
-**Test.** `TestTheLocksOfAnIdleDriverGoWithinASecondOfItsDeath` in `internal/testkit/sim`, marked as expected to fail. It takes `-seed`, and fails outright if the locks last 2 s.
+**Test.** `TestTheLocksOfAnIdleDriverGoWithinASecondOfItsDeath` in `internal/testkit/sim`, marked `idle-drivers-locks`. It takes `-seed`, and fails outright if the locks last 2 s.

@@ -18,3 +18,8 @@ Only the west heard a quorum, so only it campaigned. The others refused it for i
 ## Test
 
 `TestEveryPatternOfCutsThatAllowsALeaseHasOne` in `internal/testkit/sim`.
+
+## What remains
+
+Release 0.3 cannot read a request for entries, so none is sent until the upgrade is final. The guarantees first gained that as a condition. It is now the known issue `cut-links-before-finalizing`.
+`TestABridgeThatIsBehindTakesALeaseDuringAnUpgrade` shows it, and did not when it was run at the final version.

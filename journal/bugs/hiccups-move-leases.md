@@ -14,3 +14,6 @@ No answer is wrong. [Requests wait about as long](../second-release-figures.md#w
 since the extra move costs requests no time.
 
 **Test.** `TestHiccupsOfHalfASecondCostABusyNodeNoLease`, marked as `hiccups-move-leases`.
+
+**With no fault.** Nine settled nodes had [one or two acquisitions a minute](../planned-moves.md#a-settled-cluster), and posts of up to 302 ms. A virtual machine's own hiccups would explain both, but neither was traced.
+Five nodes with 6,000 ranges and 500 requests a second on two cores later had no acquisition in 100 s, though four posts of 12,907 took over 400 ms. Two minutes of the simulation had none either.

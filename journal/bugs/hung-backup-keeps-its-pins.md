@@ -17,7 +17,7 @@ One write may take `--max-wait`. After that the backup fails, releases its pins,
 cannot be interrupted, so it is left running. It might land later, which is why the whole backup fails and the range is not tried again.
 
 The syncs at the end are not timed. The pins are gone by then, and one sync of a large backup can rightly take longer than any limit.
-So a destination that hangs just then still hangs the command, at no cost to the cluster.
+So a destination that hangs just then still hangs the command, at no cost to the cluster. That has since ended: each file's sync goes through the same limit as its writes.
 
 Each write costs a goroutine and a copy. That was not measured.
 

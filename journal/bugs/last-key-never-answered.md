@@ -16,7 +16,7 @@ it is read, so a write to any key failed the call.
 A descending read walks the ranges from the last, and takes only counts once it has its limit. In either direction, a key that was
 rewritten past the limit still counts as found, since its creation shows that it was there. The cost was not measured: it reads less than before.
 
-A read that itself needs over 4 MB of one range can still fail in this way.
+A read that itself needs over 4 MB of one range can still fail in this way. [That was fixed later](etcd-large-reads.md).
 
 ## Test
 

@@ -31,3 +31,7 @@ After the links heal, the leases can go home up to 8 s later.
 ## Test
 
 `TestLeasesComeToRestWhileLinksStayCut` in the simulation fails without the fix. With it, the four patterns and 500 fresh ones came to rest. The independent test's script had every lease home in 9 s.
+
+## What remains
+
+No replica declines a lease until the upgrade to 0.4 is final. That is `futile-offers-before-finalizing`, which `TestLeasesComeToRestWhileLinksStayCutDuringAnUpgrade` shows. It fails outright unless the leases go home once the links have healed.

@@ -17,7 +17,7 @@ Up to 24 urgent snapshots of at most 1 MiB go to a peer at once, if its link has
 ## What remains
 
 A voter can acknowledge nothing until it has its range. A thousand full ranges are 64 GiB, which is 55 s at 10 Gbit/s, so they cannot all be back in 10 s. Many thousands of small ones take longer than that limit too.
-A voter that kept only a log until its snapshot came would avoid the wait. That was not built, and acknowledged writes would then rest on two full copies.
+A voter that kept only a log until its snapshot came would avoid the wait. That was not built, and acknowledged writes would then rest on two full copies. The mark is `majority-needs-snapshots`.
 
 ## Tests
 

@@ -17,7 +17,7 @@ A stamp is now the merchant's checkpoint if that is higher. A rebuilt range's le
 
 ## What is left
 
-Entries that the returning history had archived before the first recovery stay hidden by the other's. The check should then find that balances or times do not join up. That was not tried.
+Entries that the returning history had archived before the first recovery stay hidden by the other's. The check should then find that balances or times do not join up. An independent test, by a model, later tried that, and the account was reported as damaged.
 
 ## Cost
 

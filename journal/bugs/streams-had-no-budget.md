@@ -15,3 +15,5 @@
 A later test, by a model, saw slow uploads refused after 1.1 s with the name of the 128 MiB, where the manual said 10 s. They had met another limit, on the calls that may wait, which bounds what gRPC buffers for them. Its error and the manual now name it.
 
 **Open.** gRPC takes up to a stream's window of 4 MiB while the node is not reading that stream, and renews the connection's window at once. It has no hook by which to count those bytes. A smaller window would slow every far client, and a limit on streams for each connection would only take more connections. That is `unread-streams-fill-buffers`, which `TestAStreamThatIsNotBeingReadTakesNoMoreRequests` shows.
+
+**Also open.** Only a caller that has all but stalled is cut off. Three that move 32 KiB a second can hold 63 parts in 64 of a budget, and a fourth is then refused. [A limit on age](../quotas.md#the-choices) would have slow callers cut each other off for ever. That is `slow-callers-hold-memory`, which `TestSlowCallersLeaveRoomForAPromptOne` shows.

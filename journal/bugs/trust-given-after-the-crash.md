@@ -38,9 +38,9 @@ A node now guards its copies for as long as the latest start is dated ahead of i
 
 ## What remains
 
-The word is still missed if the later start is dated before the earlier by a clock that is behind, again with a majority restored, which the guarantees assume away.
+The word is still missed if the later start is dated before the earlier by a clock that is behind, again with a majority restored, which the guarantees assume away. That is `trusted-start-dated-behind`.
 It is also missed if only nodes of 0.3 could pass it on. They send the same bytes whether or not a disk was trusted meanwhile, so a node could only save every write in doubt throughout each upgrade from 0.3, and raise an alarm for it while any voter is down.
-These are `trusted-start-goes-unheard`.
+That is `trusted-start-goes-unheard`. The two first shared one mark, under which a fix of either would have gone unnoticed.
 
 ## Tests
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
 	"tallybrook.example/leasekeeper/internal/storage/objects"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func TestAStopWaitsUntilTheLastCutHasItsGoal(t *testing.T) {
@@ -51,8 +53,14 @@ func TestAStopDoesNotWaitForHungStorage(t *testing.T) {
 		defer giveUp()
 		began := time.Now()
 		stopped, err := f.saveUntilStopped(ctx, lingering, nil)
-		if took := time.Since(began) - time.Second; err != nil || stopped.Unsaved == nil || took > closingWait {
+		took := time.Since(began) - time.Second
+		if err != nil || stopped.Unsaved == nil || took > closingWait {
 			t.Errorf("after %v it gave %+v: %v", took, stopped, err)
 		}
+		var bug error
+		if took > f.opts.StopWait {
+			bug = fmt.Errorf("the stop took %v, and may take %v", took, f.opts.StopWait)
+		}
+		known.Failure(t, "hung-storage-delays-a-stop", bug)
 	})
 }
