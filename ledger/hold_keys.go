@@ -23,9 +23,11 @@ const (
 	holdAmountField, holdExpiresField, holdFields = 0, 1, 2
 )
 
-// A hold's first answer and its end are notes.
-func holdAnswerID(id string) string { return notePrefix + "?" + id }
-func holdEndID(id string) string    { return notePrefix + "." + id }
+// A hold's first answer and its end are notes. That answer is a digest of the amount, so only a repeat can
+// read it. A decline therefore has a note of its own from release 0.4 on, which tells it from a hold that is lost.
+func holdAnswerID(id string) string  { return notePrefix + "?" + id }
+func holdEndID(id string) string     { return notePrefix + "." + id }
+func holdDeclineID(id string) string { return notePrefix + "-" + id }
 
 // holdDeclined is the first answer of a hold that was never open.
 const holdDeclined HoldState = "declined"

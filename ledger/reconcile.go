@@ -23,16 +23,16 @@ func (l *Ledger) Audit(ctx context.Context, m Merchant, visit func(Entry)) (Stat
 	if err := m.check(); err != nil {
 		return Statement{}, err
 	}
-	s, err := l.audit(ctx, m, visit, l.checkIDs)
-	if isDamage(err) {
-		// The first read has failed if the account is suspended, so visit has seen nothing.
-		if suspended, failure := l.liftSuspension(ctx, m); suspended && failure != nil {
-			return Statement{}, failure
-		} else if suspended {
-			return l.audit(ctx, m, visit, l.checkIDs)
-		}
+	visited := false
+	s, err := l.audit(ctx, m, func(e Entry) { visited = true; visit(e) }, l.checkIDs)
+	if visited || !isDamage(err) {
+		return s, err
 	}
-	return s, err
+	// The account may be suspended, or have been until another call ended that.
+	if err := l.liftSuspension(ctx, m); err != nil {
+		return Statement{}, err
+	}
+	return l.audit(ctx, m, visit, l.checkIDs)
 }
 
 // idsCheck checks the IDs of the entries up to last, whose sum is given.

@@ -16,6 +16,9 @@ func (a *attempt) refuse(id string, why refusal) []client.Op {
 	if startsWithName(a.Data) {
 		ops = append(ops, a.note(kindNoteID(a.ID), string(a.kind()))...)
 	}
+	if a.hold != nil {
+		ops = append(ops, a.note(holdDeclineID(a.hold.ID), string(holdDeclined))...)
+	}
 	return ops
 }
 

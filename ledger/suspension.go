@@ -65,24 +65,24 @@ func (l *Ledger) Suspend(ctx context.Context, m Merchant) error {
 	return err
 }
 
-// liftSuspension reports whether m's account was suspended. It ends that, unless the account does not add up.
-func (l *Ledger) liftSuspension(ctx context.Context, m Merchant) (was bool, _ error) {
+// liftSuspension ends any suspension of m's account, unless the account does not add up.
+func (l *Ledger) liftSuspension(ctx context.Context, m Merchant) error {
 	key := m.keys().of(headKey)
 	found, err := l.get(ctx, key)
 	if err != nil || len(found.Ops[0].Kvs) == 0 {
-		return false, err
+		return err
 	}
 	stored := found.Ops[0].Kvs[0]
 	value, suspended := bytes.CutPrefix(stored.Value, []byte(suspendedTag))
 	if !suspended {
-		return false, nil
+		return nil
 	}
 	h, _, err := m.parseHead(resultOf(value))
 	if err == nil {
 		err = l.advanceHead(ctx, m, &h)
 	}
 	if err != nil {
-		return true, err
+		return err
 	}
 	head := fmt.Appendf(nil, "%d %d %d %d %d %d", h.balance, h.seq, h.latest, h.written, h.copied, h.purged)
 	trial, stillSuspended := New(withHead{l.kv, key, head}), client.ModRevision(key, client.Equal, stored.ModRevision)
@@ -92,21 +92,30 @@ func (l *Ledger) liftSuspension(ctx context.Context, m Merchant) (was bool, _ er
 	if err == nil {
 		_, err = trial.audit(ctx, m, func(Entry) {}, trial.checkIDs)
 	}
+	if err == nil && !h.closed() {
+		err = trial.checkNoHoldIsLost(ctx, m)
+	}
 	if err == nil {
-		err = trial.mendToday(ctx, m)
+		err = trial.mendToday(ctx, m, stillSuspended)
+	}
+	if err != nil {
+		// If another call has ended the suspension, posts have outdated the trial, and its head would undo them.
+		if now, err := l.kv.Do(ctx, client.Batch{If: []client.Condition{stillSuspended}, Then: []client.Op{client.Get(key)}}); err != nil || !now.Succeeded {
+			return err
+		}
 	}
 	if damage, is := errors.AsType[*DamageError](err); is {
-		return true, m.damaged("a part of its keys was restored or released, and %s. A repeat could apply twice, or get the receipt of a lost entry. "+
+		return m.damaged("a part of its keys was restored or released, and %s. A repeat could apply twice, or get the receipt of a lost entry. "+
 			"To take posts all the same, set %s to '%s'", damage.Problem, key, head)
 	} else if err != nil {
-		return true, err
+		return err
 	}
 	lift := client.Put(key, head)
 	if len(value) == 0 && h.seq == 0 {
 		lift = client.Delete(key)
 	}
 	_, err = l.kv.Do(ctx, client.Batch{If: []client.Condition{stillSuspended}, Then: []client.Op{lift}})
-	return true, err
+	return err
 }
 
 // withHead shows a ledger another value for one head.

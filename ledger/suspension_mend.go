@@ -71,48 +71,50 @@ func (l *Ledger) mendHolds(ctx context.Context, m Merchant, balance int64, still
 			open, held = append(open, h), held+h.amount
 		}
 	}
-	var counted funds
-	if _, err := m.parseNumbers(before.Ops[1], &counted.available, &counted.held, &counted.openHolds, new(int64)); err != nil {
-		return err
-	}
-	// Funds that fit the balance and not the holds may well have survived, and are then the only trace of some holds.
-	survived := counted.available+counted.held == balance && (counted.held != held || counted.openHolds != int64(len(open)))
-	missing := func(found int64) error {
-		if !survived || counted.held <= found {
-			return nil
-		}
-		return m.damaged("holds of %d in all are missing: to give them up, delete %s", counted.held-found, key)
-	}
-	if err := missing(held); err != nil {
-		return err
-	}
 	switch result, err := l.kv.Do(ctx, client.Batch{
-		If:   []client.Condition{client.ModRevision(key, client.Equal, before.Ops[1].Kvs[0].ModRevision)},
+		If:   []client.Condition{client.ModRevision(key, client.Equal, before.Ops[1].Kvs[0].ModRevision), stillSuspended},
 		Then: []client.Op{client.Put(key, fmt.Appendf(nil, "%d %d %d %d", balance-held, held, len(open), before.Ops[0].Number))},
 	}); {
 	case err != nil:
 		return err
 	case !result.Succeeded:
-		return fmt.Errorf("%w: a hold of %s ended while they were added up", client.ErrUnavailable, m.Name())
+		return fmt.Errorf("%w: the funds of %s changed while its holds were added up", client.ErrUnavailable, m.Name())
 	}
 	mends, mending := errgroup.WithContext(ctx)
 	mends.SetLimit(purgeWrites)
 	for _, h := range open {
 		mends.Go(func() error { return l.mendHold(mending, m, h) })
 	}
-	if err := mends.Wait(); err != nil {
+	return mends.Wait()
+}
+
+// checkNoHoldIsLost checks that each hold with a first answer is open, has ended or was declined.
+func (l *Ledger) checkNoHoldIsLost(ctx context.Context, m Merchant) error {
+	k := m.keys()
+	checks, ctx := errgroup.WithContext(ctx)
+	checks.SetLimit(purgeWrites)
+	for _, place := range []string{liveIDs + holdAnswerID(""), archiveIDs + holdAnswerID("")} {
+		for kv, err := range l.kv.All(ctx, client.Prefix(k.of(place)), client.ScanOptions{KeysOnly: true}) {
+			if err != nil {
+				return cmp.Or(checks.Wait(), err)
+			}
+			checks.Go(func() error { return l.checkNotLost(ctx, m, k.nameIn(place, kv.Key)) })
+		}
+	}
+	return checks.Wait()
+}
+
+func (l *Ledger) checkNotLost(ctx context.Context, m Merchant, id string) error {
+	switch state, err := l.fateOfHold(ctx, m, id); {
+	case errors.Is(err, ErrNoHold):
+		return nil // It is open, or its answer is of a lost history.
+	case state != holdDeclined:
 		return err
 	}
-	// Holds that had ended may have made up for those that are missing.
-	after, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{k.funds(heldField).Add(0)}})
-	if err != nil {
+	if noted, err := readNote(ctx, l, m, holdDeclineID(id), holdDeclined); err != nil || noted != "" {
 		return err
 	}
-	damage := missing(after.Ops[0].Number)
-	if damage != nil {
-		_, err = l.kv.Do(ctx, client.Batch{If: []client.Condition{stillSuspended}, Then: []client.Op{client.Put(key, before.Ops[1].Kvs[0].Value)}})
-	}
-	return cmp.Or(err, damage)
+	return m.damaged("hold %q is lost, unless release 0.3 declined it. Once posts go on, repeat the holds, and place any that fails as damaged under a new ID", id)
 }
 
 // reviveHolds puts back the key of each hold that has only its due key.
@@ -154,7 +156,7 @@ func (l *Ledger) mendHold(ctx context.Context, m Merchant, h storedHold) error {
 }
 
 // mendToday lets the next post mark its day if the latest marks are lost. It reports damage if an entry took its date from one of those.
-func (l *Ledger) mendToday(ctx context.Context, m Merchant) error {
+func (l *Ledger) mendToday(ctx context.Context, m Merchant, stillSuspended client.Condition) error {
 	today, _, err := l.number(ctx, m, todayKey)
 	if err != nil {
 		return err
@@ -177,6 +179,9 @@ func (l *Ledger) mendToday(ctx context.Context, m Merchant) error {
 	if err != nil {
 		return err
 	}
-	_, err = l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Put(k.of(todayKey), strconv.AppendInt(nil, int64(c.latestMark()), 10))}})
+	_, err = l.kv.Do(ctx, client.Batch{
+		If:   []client.Condition{stillSuspended},
+		Then: []client.Op{client.Put(k.of(todayKey), strconv.AppendInt(nil, int64(c.latestMark()), 10))},
+	})
 	return err
 }

@@ -2,10 +2,16 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
 )
 
@@ -114,30 +120,146 @@ func TestHoldsSurviveWhicheverOfTheirOtherKeysGoBack(t *testing.T) {
 	}
 }
 
-func TestAnAccountThatHasLostBothKeysOfAHoldStaysSuspended(t *testing.T) {
-	s, ctx := newMarket(t), t.Context()
-	l := s.ledger(nil)
-	takeBack(t, l, buyer, []string{dueHolds, openHolds}, func() { check(t, errorOf(l.Hold(ctx, buyer, order("a", 600)))) })
+// wantSuspendedFor reconciles the buyer twice, and then follows the error's advice.
+func (s market) wantSuspendedFor(hold string) {
+	s.t.Helper()
+	var err error
 	for range 2 {
-		if _, err := l.Reconcile(ctx, buyer); !isDamage(err) {
-			t.Fatalf("got %v", err)
+		if _, err = s.ledger(nil).Reconcile(s.t.Context(), buyer); !isDamage(err) || !strings.Contains(err.Error(), strconv.Quote(hold)) {
+			s.t.Fatalf("got %v", err)
 		}
 	}
-	check(t, errors.Join(errorOf(l.kv.DeleteRange(ctx, client.Prefix(buyer.keys().of(fundsKey)))), errorOf(l.Reconcile(ctx, buyer))))
-	s.wantFunds(1000, 0)
+	check(s.t, s.kv.Put(s.t.Context(), buyer.keys().of(headKey), []byte(strings.Split(err.Error(), "'")[1])))
 }
 
-func TestAHoldThatHasEndedDoesNotPassForALostOne(t *testing.T) {
+func TestAnAccountThatHasLostBothKeysOfAHoldStaysSuspended(t *testing.T) {
+	for _, lost := range [][]string{{dueHolds, openHolds}, {dueHolds, fundsKey, openHolds}, {headKey, dueHolds, fundsKey, openHolds}} {
+		for _, story := range []string{"first hold", "an ended hold takes its place", "archived"} {
+			t.Run(fmt.Sprint(lost, story), func(t *testing.T) {
+				s, ctx := newMarket(t), t.Context()
+				l := s.ledger(nil)
+				check(t, errorOf(l.Post(ctx, buyer, Posting{ID: "second"})))
+				if story != "first hold" {
+					check(t, errorOf(l.Hold(ctx, buyer, order("a", 600))))
+				}
+				takeBack(t, l, buyer, lost, func() {
+					if story != "first hold" {
+						check(t, l.Void(ctx, buyer, "a"))
+					}
+					if check(t, errorOf(l.Hold(ctx, buyer, order("b", 600)))); story == "archived" {
+						check(t, errorOf(l.Archive(ctx, buyer, 1)))
+					}
+				})
+				s.wantSuspendedFor("b")
+				s.wantFunds(1000, 0)
+			})
+		}
+	}
+}
+
+func TestOnlyADeclineWithNoNoteIsTakenForALostHold(t *testing.T) {
+	s, ctx, k := newMarket(t), t.Context(), buyer.keys()
+	l := s.ledger(nil)
+	check(t, errors.Join(errorOf(l.Hold(ctx, buyer, order("open", 600))), errorOf(l.Hold(ctx, buyer, order("captured", 100)))))
+	check(t, errorOf(l.Capture(ctx, buyer, "captured", payment("c", 100))))
+	wantError(t, errorOf(l.Hold(ctx, buyer, order("declined", 600))), ErrDeclined)
+	wantError(t, errorOf(l.Hold(ctx, buyer, Hold{ID: "huge", Amount: math.MaxInt64, For: time.Hour})), errOverflow)
+	for range 2 {
+		check(t, errors.Join(l.Suspend(ctx, buyer), errorOf(l.Reconcile(ctx, buyer)), errorOf(l.Archive(ctx, buyer, 1))))
+	}
+	// This is all that release 0.3 stored.
+	check(t, errorOf(s.kv.Do(ctx, client.Batch{Then: []client.Op{
+		client.Put(k.id(liveIDs, holdAnswerID("old")), declined.record(holdDigest(600, holdDeclined))), client.Add(k.of(refusedKey), 1),
+	}})))
+	check(t, l.Suspend(ctx, buyer))
+	s.wantSuspendedFor("old")
+	s.wantFunds(900, 600)
+}
+
+func TestFundsFromABackupKeepNoAccountSuspended(t *testing.T) {
 	s, ctx := newMarket(t), t.Context()
 	l := s.ledger(nil)
 	check(t, errorOf(l.Hold(ctx, buyer, order("a", 600))))
-	takeBack(t, l, buyer, []string{dueHolds, openHolds}, func() {
-		check(t, errors.Join(l.Void(ctx, buyer, "a"), errorOf(l.Hold(ctx, buyer, order("b", 500)))))
-	})
-	for range 2 {
-		if _, err := l.Reconcile(ctx, buyer); !isDamage(err) {
-			t.Fatalf("got %v", err)
+	takeBack(t, l, buyer, []string{fundsKey}, func() { check(t, l.Void(ctx, buyer, "a")) })
+	check(t, errorOf(l.Reconcile(ctx, buyer)))
+	s.wantFunds(1000, 0)
+}
+
+// beforeEachRequest runs a story once for each request that its ledger makes, and lets it interrupt that one.
+func beforeEachRequest(t *testing.T, story func(s market, interrupted func(by func()) *Ledger)) {
+	for n, reached := int64(1), true; reached; n++ {
+		var sent atomic.Int64
+		s := newMarket(t)
+		story(s, func(by func()) *Ledger {
+			return s.ledger(func(*api.Request) {
+				if sent.Add(1) == n {
+					by()
+				}
+			})
+		})
+		reached = sent.Load() >= n
+	}
+}
+
+func TestAReconcileThatIsOvertakenHarmsNoLiveAccount(t *testing.T) {
+	beforeEachRequest(t, func(s market, interrupted func(func()) *Ledger) {
+		l, ctx := s.ledger(nil), t.Context()
+		check(t, errorOf(l.Hold(ctx, buyer, order("a", 600))))
+		takeBack(t, l, buyer, []string{dayMarks, fundsKey}, func() { check(t, errorOf(l.runOnHead(ctx, buyer, buyer.keys().markDay(l.now())))) })
+		dated := func(id string) error {
+			return errorOf(l.Post(ctx, buyer, Posting{ID: id, Amount: 1, Time: noonOf(monday - 9)}))
 		}
+		overtake := func() {
+			if err := errors.Join(errorOf(l.Reconcile(ctx, buyer)), dated("first")); err != nil {
+				t.Error(err)
+			}
+		}
+		check(t, errorOf(interrupted(overtake).Reconcile(ctx, buyer)))
+		overtake()
+		check(t, dated("second"))
+		s.wantFunds(1002, 600)
+		if got := s.datesOfBuyer(); !slices.Equal(got, []Date{monday, monday, monday}) {
+			t.Fatalf("the dates are %v", got)
+		}
+	})
+}
+
+func TestAReconcileBesideAnotherMissesNoLostHold(t *testing.T) {
+	beforeEachRequest(t, func(s market, interrupted func(func()) *Ledger) {
+		l, ctx := s.ledger(nil), t.Context()
+		check(t, errorOf(l.Hold(ctx, buyer, order("a", 600))))
+		takeBack(t, l, buyer, []string{dueHolds, openHolds}, func() {
+			check(t, errors.Join(l.Void(ctx, buyer, "a"), errorOf(l.Hold(ctx, buyer, order("b", 500)))))
+		})
+		_, _ = interrupted(func() { _, _ = l.Reconcile(ctx, buyer) }).Reconcile(ctx, buyer)
+		s.wantSuspendedFor("b")
+	})
+}
+
+// datesOfBuyer returns the date of each of the buyer's entries.
+func (s market) datesOfBuyer() (dates []Date) {
+	for e, err := range s.ledger(nil).DatedEntriesAfter(s.t.Context(), buyer, new(Bookmark), maxSeq) {
+		check(s.t, err)
+		dates = append(dates, e.Date)
+	}
+	return dates
+}
+
+func TestACloseThatWentBackWithTheHeadCanBeRepeated(t *testing.T) {
+	s, ctx := newMarket(t), t.Context()
+	l := s.ledger(nil)
+	takeBack(t, l, buyer, []string{headKey}, func() {
+		check(t, errors.Join(errorOf(l.Post(ctx, buyer, payout("all", 1000))), errorOf(l.Close(ctx, buyer))))
+	})
+	check(t, errors.Join(errorOf(l.Reconcile(ctx, buyer)), errorOf(l.Close(ctx, buyer))))
+	wantError(t, errorOf(l.Post(ctx, buyer, Posting{ID: "late", Amount: 1})), ErrClosed)
+}
+
+func TestNoTrialBalanceLeavesOutASuspendedAccount(t *testing.T) {
+	l := newMarket(t).ledger(nil)
+	check(t, l.Suspend(t.Context(), buyer))
+	if _, err := l.readHeads(t.Context(), ""); !isDamage(err) || !strings.Contains(err.Error(), buyer.String()) {
+		t.Errorf("got %v", err)
 	}
 }
 
