@@ -31,7 +31,7 @@ func OwnerOfGroup(key string) (m Merchant, head string, found bool) {
 // SuspendedHead returns what suspends an account, in place of a head that is empty if it is missing.
 // It leaves any other value as it is, since that may be another program's.
 func SuspendedHead(head []byte) []byte {
-	if _, format1, err := (Merchant{}).parseHead(resultOf(head)); err != nil || format1 {
+	if _, _, err := (Merchant{}).parseHead(resultOf(head)); err != nil {
 		return head
 	}
 	return append([]byte(suspendedTag), head...)
@@ -48,74 +48,102 @@ func resultOf(value []byte) *client.OpResult {
 // Suspend makes every call for m's account fail with a *DamageError, until Reconcile finds that it adds up.
 // It is for a program that is about to restore or release a part of the account's key group.
 func (l *Ledger) Suspend(ctx context.Context, m Merchant) error {
+	// Without a count of entries, a bare balance may be another program's. Format 1 comes first, since a post may convert it meanwhile.
+	switch count, err := l.get(ctx, m.keys().of(seqKey)); {
+	case errors.Is(err, client.ErrKeysLost), err == nil && len(count.Ops[0].Kvs) > 0:
+		if err := l.suspendHead(ctx, m, 1); err != nil {
+			return err
+		}
+	case err != nil:
+		return err
+	}
+	return l.suspendHead(ctx, m, headFields)
+}
+
+// suspendHead suspends a head that is missing, or has the given number of fields.
+func (l *Ledger) suspendHead(ctx context.Context, m Merchant, fields int) error {
 	key := m.keys().of(headKey)
 	// A busy head changes between any read and write, so the store puts in its numbers.
-	ops, splices := make([]client.Op, headFields), make([]client.Splice, headFields)
+	ops, splices := make([]client.Op, fields), make([]client.Splice, fields)
 	for i := range ops {
-		ops[i], splices[i] = m.keys().head().field(i).Add(0), client.InValue(i, len(suspendedTag)+i, 0)
+		ops[i], splices[i] = client.Field{Key: key, Index: i, Count: fields}.Add(0), client.InValue(i, len(suspendedTag)+i, 0)
 	}
 	_, err := l.kv.Do(ctx, client.Batch{
 		If:   []client.Condition{client.Exists(key)},
-		Then: append(ops, client.Put(key, fmt.Appendf(nil, "%s%*s", suspendedTag, headFields-1, ""), splices...)),
+		Then: append(ops, client.Put(key, fmt.Appendf(nil, "%s%*s", suspendedTag, fields-1, ""), splices...)),
 		Else: []client.Op{client.Put(key, SuspendedHead(nil))},
 	})
 	if errors.Is(err, client.ErrNotInteger) {
-		return nil // It is suspended already, or is not of format 2.
+		return nil // It is suspended already, or is of another format.
 	}
 	return err
 }
 
 // liftSuspension ends any suspension of m's account, unless the account does not add up.
 func (l *Ledger) liftSuspension(ctx context.Context, m Merchant) error {
-	key := m.keys().of(headKey)
-	found, err := l.get(ctx, key)
-	if err != nil || len(found.Ops[0].Kvs) == 0 {
+	k := m.keys()
+	key := k.of(headKey)
+	found, err := l.history(m).read(ctx, client.Get(key), client.Get(k.of(seqKey)), client.Scan(k.ids(liveIDs, "", ""), client.ScanOptions{MaxKeys: 1}))
+	if err != nil || len(found[0].Kvs) == 0 {
 		return err
 	}
-	stored := found.Ops[0].Kvs[0]
+	stored := found[0].Kvs[0]
 	value, suspended := bytes.CutPrefix(stored.Value, []byte(suspendedTag))
 	if !suspended {
 		return nil
 	}
-	h, _, err := m.parseHead(resultOf(value))
+	h, format1, err := m.parseHead(resultOf(value))
 	if err == nil {
 		err = l.advanceHead(ctx, m, &h)
 	}
 	if err != nil {
 		return err
 	}
+	lift := client.Batch{If: []client.Condition{client.ModRevision(key, client.Equal, stored.ModRevision)}}
 	head := fmt.Appendf(nil, "%d %d %d %d %d %d", h.balance, h.seq, h.latest, h.written, h.copied, h.purged)
-	trial, stillSuspended := New(withHead{l.kv, key, head}), client.ModRevision(key, client.Equal, stored.ModRevision)
+	switch {
+	case format1 && h.seq == 0 && !h.holding && len(found[1].Kvs)+len(found[2].Kvs) == 0:
+		lift.Then = []client.Op{client.Put(key, value)} // Nothing shows that the number is an account's.
+		_, err = l.kv.Do(ctx, lift)
+		return err
+	case format1:
+		lift.Then = []client.Op{client.Put(key, head), client.Delete(k.of(seqKey)), client.Put(k.of(archivedKey), []byte(fence))}
+	case len(value) == 0 && h.seq == 0:
+		lift.Then = []client.Op{client.Delete(key)}
+	default:
+		lift.Then = []client.Op{client.Put(key, head)}
+	}
+	failure := New(withHead{l.kv, key, head}).mendAndCheck(ctx, m, h, lift.If[0])
+	if failure != nil {
+		lift.Then = []client.Op{client.Get(key)}
+	}
+	// If another call has ended the suspension, posts may have outdated h, and the advice would undo them.
+	if result, err := l.kv.Do(ctx, lift); err != nil || !result.Succeeded {
+		return err
+	}
+	if damage, is := errors.AsType[*DamageError](failure); is {
+		return m.damaged("a part of its keys was restored or released, and %s. A repeat could apply twice, or get the receipt of a lost entry. "+
+			"To take posts all the same, set %s to '%s'", damage.Problem, key, head)
+	}
+	return failure
+}
+
+// mendAndCheck is for a ledger that sees h in place of m's suspended head.
+func (l *Ledger) mendAndCheck(ctx context.Context, m Merchant, h head, stillSuspended client.Condition) error {
 	if h.holding {
-		err = trial.mendHolds(ctx, m, h.balance, stillSuspended)
-	}
-	if err == nil {
-		_, err = trial.audit(ctx, m, func(Entry) {}, trial.checkIDs)
-	}
-	if err == nil && !h.closed() {
-		err = trial.checkNoHoldIsLost(ctx, m)
-	}
-	if err == nil {
-		err = trial.mendToday(ctx, m, stillSuspended)
-	}
-	if err != nil {
-		// If another call has ended the suspension, posts have outdated the trial, and its head would undo them.
-		if now, err := l.kv.Do(ctx, client.Batch{If: []client.Condition{stillSuspended}, Then: []client.Op{client.Get(key)}}); err != nil || !now.Succeeded {
+		if err := l.mendHolds(ctx, m, h.balance, stillSuspended); err != nil {
 			return err
 		}
 	}
-	if damage, is := errors.AsType[*DamageError](err); is {
-		return m.damaged("a part of its keys was restored or released, and %s. A repeat could apply twice, or get the receipt of a lost entry. "+
-			"To take posts all the same, set %s to '%s'", damage.Problem, key, head)
-	} else if err != nil {
+	if _, err := l.audit(ctx, m, func(Entry) {}, l.checkIDs); err != nil {
 		return err
 	}
-	lift := client.Put(key, head)
-	if len(value) == 0 && h.seq == 0 {
-		lift = client.Delete(key)
+	if !h.closed() {
+		if err := l.checkNoHoldIsLost(ctx, m); err != nil {
+			return err
+		}
 	}
-	_, err = l.kv.Do(ctx, client.Batch{If: []client.Condition{stillSuspended}, Then: []client.Op{lift}})
-	return err
+	return l.mendToday(ctx, m, stillSuspended)
 }
 
 // withHead shows a ledger another value for one head.

@@ -92,9 +92,47 @@ func TestASuspensionLeavesNothingWhereThereIsNoAccount(t *testing.T) {
 	wantError(t, errorOf(l.kv.Get(ctx, head)), client.ErrNotFound)
 	for _, foreign := range []string{"12", "a b"} {
 		check(t, errors.Join(l.kv.Put(ctx, head, []byte(foreign)), l.Suspend(ctx, shop)))
-		if kv, err := l.kv.Get(ctx, head); err != nil || string(SuspendedHead(kv.Value)) != foreign {
+		if kv, err := l.kv.Get(ctx, head); err != nil || string(kv.Value) != foreign {
 			t.Errorf("%q became %v, %v", foreign, kv, err)
 		}
+		check(t, l.kv.Put(ctx, head, SuspendedHead([]byte(foreign))))
+		_, _ = l.Reconcile(ctx, shop)
+		if kv, err := l.kv.Get(ctx, head); err != nil || string(kv.Value) != foreign {
+			t.Errorf("%q was restored as %v, %v", foreign, kv, err)
+		}
+	}
+}
+
+func TestAHeadOfFormat1CatchesUpBeforeAnyPost(t *testing.T) {
+	for _, converted := range []bool{false, true} {
+		for _, archived := range []int64{0, 3} {
+			for _, lost := range []string{headKey, seqKey} {
+				l := hasty(newOneRange(t).kv)
+				fillFormat1(t, l.kv, 4)
+				takeBack(t, l, shop, []string{lost}, func() {
+					check(t, errorOf(l.kv.DeleteRange(t.Context(), client.Prefix(shop.keys().of("")))))
+					if putKeys(t, l.kv, format1Keys(8, archived)); converted {
+						check(t, l.upgrade(t.Context(), shop))
+					}
+				})
+				wantNoPosts(t, l)
+				wantStatement(t, l, Statement{Entries: 8, Balance: 36})
+				fill(t, l, 10)
+				archiveAll(t, l)
+				wantStatement(t, l, Statement{Entries: 10, Balance: 55})
+			}
+		}
+	}
+}
+
+func TestAnAccountOfFormat1ThatDoesNotAddUpStaysSuspended(t *testing.T) {
+	for _, lost := range []string{liveEntries, liveIDs} {
+		l := hasty(newOneRange(t).kv)
+		takeBack(t, l, shop, []string{lost}, func() { fillFormat1(t, l.kv, 8) })
+		if _, err := l.Reconcile(t.Context(), shop); !isDamage(err) {
+			t.Errorf("with %q released, got %v", lost, err)
+		}
+		wantNoPosts(t, l)
 	}
 }
 
