@@ -127,8 +127,17 @@ func (l *Ledger) Capture(ctx context.Context, m Merchant, holdID string, t Trans
 	if err != nil {
 		return nil, err
 	}
-	s.legs[payer].capturing = &storedHold{id: holdID}
-	return s.run(ctx, true)
+	held := &storedHold{id: holdID}
+	s.legs[payer].capturing = held
+	receipts, err := s.run(ctx, true)
+	if err == nil && receipts[payer].Repeat && held.amount > 0 {
+		// A restore of part of the account may have brought the hold back without its end, and it would pay again.
+		_, err = l.kv.Do(ctx, client.Batch{Then: m.keys().endHold(*held, HoldCaptured)})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return receipts, nil
 }
 
 // Void frees all that one of m's holds has reserved. A repeat changes nothing. If the

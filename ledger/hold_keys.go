@@ -59,7 +59,7 @@ func (k keys) due(expires int64, id string) string {
 const addHoldTime = 1
 
 // placeHold returns the operations that open a's hold. They must start their branch.
-func (a *attempt) placeHold(answerKey string) []client.Op {
+func (a *attempt) placeHold() []client.Op {
 	h, due := a.hold, a.of(dueHolds)
 	expires := a.keys.hold(h.ID, holdExpiresField)
 	return []client.Op{
@@ -70,9 +70,14 @@ func (a *attempt) placeHold(answerKey string) []client.Op {
 		a.funds(availableField).Add(-h.Amount),
 		a.funds(heldField).Add(h.Amount),
 		a.funds(openHoldsField).Add(1, client.AtMost(MaxOpenHolds)),
-		client.Put(answerKey, declined.record(holdDigest(h.Amount, HoldOpen))),
+		a.putPlaced(h.ID, h.Amount),
 		client.Add(a.of(refusedKey), 1),
 	}
+}
+
+// putPlaced stores the first answer of a hold that has been placed.
+func (k keys) putPlaced(id string, amount int64) client.Op {
+	return client.Put(k.id(liveIDs, holdAnswerID(id)), declined.record(holdDigest(amount, HoldOpen)))
 }
 
 func (k keys) stillOpen(h storedHold) client.Condition {

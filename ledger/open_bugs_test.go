@@ -53,7 +53,7 @@ func TestAnEpochBelowThatOfTheLastCheckIsNoticed(t *testing.T) {
 
 func TestALostMarkIsNoticedThoughALaterDayHasOne(t *testing.T) {
 	datesWithout := func(lost Date) error {
-		s, ctx, k := newMarket(t), t.Context(), buyer.keys()
+		s, ctx := newMarket(t), t.Context()
 		l := s.ledger(nil)
 		takeBack(t, l, buyer, []string{fmt.Sprintf("%s%0*d", dayMarks, dayDigits, lost)}, func() {
 			for day := monday; day < monday+3; day++ {
@@ -66,7 +66,7 @@ func TestALostMarkIsNoticedThoughALaterDayHasOne(t *testing.T) {
 		}
 		s.wantFunds(1003, 0)
 		if got := s.datesOfBuyer(); !slices.Equal(got, []Date{monday, monday, monday + 1, monday + 2}) {
-			return fmt.Errorf("%s has the dates %v", k, got)
+			return fmt.Errorf("the dates are %v", got)
 		}
 		return nil
 	}

@@ -327,7 +327,7 @@ func (a *attempt) verdict(id string, head headAt) client.Op {
 	}
 	var b client.Batch
 	if a.hold != nil {
-		b.Then = a.placeHold(id)
+		b.Then = a.placeHold()
 	} else if b.Then = a.writeEntry(id, head); a.holding {
 		b.Then = append(b.Then, a.funds(availableField).Add(a.Amount))
 	}

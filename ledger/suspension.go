@@ -79,6 +79,16 @@ func (l *Ledger) suspendHead(ctx context.Context, m Merchant, fields int) error 
 	return err
 }
 
+// readUnlessSuspended is for a call that may go on to end a hold, which does not use the head. A hold of a
+// suspended account may have come back from a backup, and ending it again would write over its true end.
+func (l *Ledger) readUnlessSuspended(ctx context.Context, m Merchant, ops ...client.Op) ([]*client.OpResult, error) {
+	found, err := l.history(m).read(ctx, append(ops, client.Get(m.keys().of(headKey)))...)
+	if err == nil {
+		_, _, err = m.parseHead(found[len(ops)])
+	}
+	return found, err
+}
+
 // liftSuspension ends any suspension of m's account, unless the account does not add up.
 func (l *Ledger) liftSuspension(ctx context.Context, m Merchant) error {
 	k := m.keys()

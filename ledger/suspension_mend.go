@@ -80,10 +80,10 @@ func (l *Ledger) mendHolds(ctx context.Context, m Merchant, balance int64, still
 	case !result.Succeeded:
 		return fmt.Errorf("%w: the funds of %s changed while its holds were added up", client.ErrUnavailable, m.Name())
 	}
-	mends, mending := errgroup.WithContext(ctx)
+	var mends errgroup.Group // One failure stops no other, since an operator may let posts go on all the same.
 	mends.SetLimit(purgeWrites)
 	for _, h := range open {
-		mends.Go(func() error { return l.mendHold(mending, m, h) })
+		mends.Go(func() error { return l.mendHold(ctx, m, h) })
 	}
 	return mends.Wait()
 }
@@ -140,6 +140,7 @@ func (l *Ledger) reviveHolds(ctx context.Context, m Merchant) error {
 	return writes.Wait()
 }
 
+// mendHold frees a hold whose end is on record. It gives any other its due key, and its first answer, without which a repeat would add to it.
 func (l *Ledger) mendHold(ctx context.Context, m Merchant, h storedHold) error {
 	k := m.keys()
 	mend := client.Batch{If: []client.Condition{k.stillOpen(h)}}
@@ -149,6 +150,13 @@ func (l *Ledger) mendHold(ctx context.Context, m Merchant, h storedHold) error {
 	case errors.Is(err, ErrNoHold):
 		mend.Then = []client.Op{client.Put(k.due(h.expires, h.id), strconv.AppendInt(nil, h.amount, 10))}
 	default:
+		return err
+	}
+	switch _, err := l.history(m).recordOfID(ctx, holdAnswerID(h.id)); {
+	case errors.Is(err, ErrNotFound):
+		// The count of declines may still include it, and is only a lower bound.
+		mend.Then = append(mend.Then, k.putPlaced(h.id, h.amount))
+	case err != nil:
 		return err
 	}
 	_, err := l.kv.Do(ctx, mend)

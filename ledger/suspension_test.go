@@ -189,7 +189,7 @@ func TestAnAccountThatHasLostBothKeysOfAHoldStaysSuspended(t *testing.T) {
 					}
 				})
 				s.wantSuspendedFor("b")
-				s.wantFunds(1000, 0)
+				s.wantFunds(1000, 0) // The advice opens no hold that has ended.
 			})
 		}
 	}
@@ -212,6 +212,54 @@ func TestOnlyADeclineWithNoNoteIsTakenForALostHold(t *testing.T) {
 	check(t, l.Suspend(ctx, buyer))
 	s.wantSuspendedFor("old")
 	s.wantFunds(900, 600)
+}
+
+func TestAHoldThatHasLostItsFirstAnswerIsNotPlacedAgain(t *testing.T) {
+	answers := liveIDs + holdAnswerID("")
+	for _, lost := range [][]string{{answers}, {answers, refusedKey}} {
+		s, ctx := newMarket(t), t.Context()
+		l := s.ledger(nil)
+		takeBack(t, l, buyer, lost, func() { check(t, errorOf(l.Hold(ctx, buyer, order("a", 300)))) })
+		check(t, errorOf(l.Reconcile(ctx, buyer)))
+		if got, err := l.Hold(ctx, buyer, order("a", 300)); err != nil || !got.Repeat || got.State != HoldOpen {
+			t.Errorf("got %+v, %v", got, err)
+		}
+		s.wantFunds(1000, 300)
+	}
+}
+
+func TestARepeatedCaptureEndsAHoldThatHasComeBack(t *testing.T) {
+	s, ctx := newMarket(t), t.Context()
+	l := s.ledger(nil)
+	check(t, errorOf(l.Hold(ctx, buyer, order("a", 300))))
+	takeBack(t, l, buyer, []string{openHolds, liveIDs + holdEndID(""), refusedKey}, func() {
+		check(t, errorOf(l.Capture(ctx, buyer, "a", payment("c", 200))))
+		check(t, errorOf(s.kv.Do(ctx, client.Batch{Then: buyer.keys().deleteHold(storedHold{id: "a", expires: noonOf(monday).Add(time.Minute).UnixMilli()})})))
+	})
+	check(t, errors.Join(errorOf(l.Reconcile(ctx, buyer)), errorOf(l.Capture(ctx, buyer, "a", payment("c", 200)))))
+	s.wantFunds(800, 0)
+	wantError(t, errorOf(l.Capture(ctx, buyer, "a", payment("again", 200))), ErrHoldEnded)
+	s.wantBalances(800, 170, 30)
+}
+
+func TestNoCallEndsAHoldOfASuspendedAccount(t *testing.T) {
+	s, ctx := newMarket(t), t.Context()
+	l := s.ledger(nil)
+	check(t, errorOf(l.Hold(ctx, buyer, order("a", 300))))
+	takeBack(t, l, buyer, []string{dueHolds, openHolds}, func() { check(t, l.Void(ctx, buyer, "a")) })
+	for range 2 { // The hold that has come back expires in between.
+		for i, err := range []error{
+			l.Void(ctx, buyer, "a"), errorOf(l.Capture(ctx, buyer, "a", payment("c", 200))),
+			errorOf(l.Hold(ctx, buyer, order("b", 1))), errorOf(l.Close(ctx, buyer)), errorOf(l.Account(ctx, buyer)),
+		} {
+			if !isDamage(err) {
+				t.Errorf("call %d got %v", i, err)
+			}
+		}
+		s.stopped.Add(int64(time.Hour))
+	}
+	check(t, errors.Join(errorOf(l.Reconcile(ctx, buyer)), l.Void(ctx, buyer, "a")))
+	s.wantFunds(1000, 0)
 }
 
 func TestFundsFromABackupKeepNoAccountSuspended(t *testing.T) {
