@@ -28,7 +28,8 @@ Three other kinds of record were flagged, and broke no promise:
 - During an upgrade, 0.3's `ledger post` command refused nodes of 0.2 with a clear message. That command is new in 0.3.
 - Four restored clusters could not be read within a minute, while the machine's load average was about 300. Two of those restores were repeated later, and were whole. A likely cause is that a trial balance of all accounts steps through other keys five at a time, and these clusters had thousands.
 
-A transfer that was open at the restored moment can get other entry numbers in the new cluster than it got in the original. The checker allows that.
+A transfer that was open at the restored moment can get other entry numbers in the new cluster than it got in the original. The checker allows that, and so does the manual. A leg is numbered when it applies, which is after the restored moment, so the backup has no number to keep.
+A bookmark notices the change, and fails with `ErrRewritten`. A bare entry number has nothing to notice it by, and the manual says not to resume from one.
 
 Two runs on twelve cores of their own, with nine nodes and 300 ranges, judged the time limits. Each had five failures of up to two nodes or of a region. A failover's time includes running the command that causes the fault.
 

@@ -24,8 +24,14 @@ That is `confirm-with-a-lower-epoch`. It loses nothing unless the confirmed disk
 
 Nor can the range put it right later, by starting another epoch when it hears of the higher one. It cannot tell whether that came before its own or after. If it came from a later `recover` that overlooked this range, the overlooked history would outrank the one that the operator chose.
 
-So the fix is not in the store. The ledger's checks and the feeds' cursors would have to list each epoch that was ahead of the clock when they saw it, where they now keep one number.
-That changes an account's head, which programs of 0.3 read and write too, and it was not built.
+So the fix is not in the store. We tried it in the ledger, by letting a check cover only an equal epoch. That stopped the repeat in `TestAnEpochBelowThatOfTheLastCheckIsNoticed`.
+But an account's group and archive are in different ranges, with different epochs, and one number cannot equal both. `TestRepeatsAfterAnyRecoveryMakeEachPaymentOnce`, which takes 3 s, had not ended after 12. A call also failed after an ordinary change of lease.
+
+A check would have to keep the set of epochs that it saw, and a feed's cursor too. That is not a small change, for three reasons.
+
+- A page of a scan reports only the highest epoch of its ranges, which hides a lower one.
+- The conditions that stop earlier posts and purges compare checkpoints as numbers, and so do the stamps of archived copies. Programs of 0.3 use both.
+- A cursor has a fixed size, and names no keys so that feeds can be divided anew. With a set, a cursor that is given more keys would meet old epochs that it lacks, and report a loss.
 
 ## Tests
 

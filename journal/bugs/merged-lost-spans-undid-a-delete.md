@@ -19,6 +19,7 @@ The merged span also hid that key groups were only partly lost, and `--mixed-mom
 **Cost.** Each write to such a range saves the whole list until the keys are restored or released. That is about 60 bytes a span with a ledger's keys.
 A node of 0.3 cannot take a snapshot whose list is over 8 MB, which needs a thousand spans of the longest keys.
 
-**Left.** A span that a node of 0.3 has merged stays so. Nothing records which of its keys were sound.
+**Left.** A span that a node of 0.3 has merged stays so. Nothing records which of its keys were sound, so a deleted key there cannot be told from a lost one. Nor is an account suspended that lies wholly inside it.
+Finding those accounts would take a scan of keys that are marked as lost, which every read refuses. Both are `merged-lost-spans`, and `TestAnAccountInsideAMergedSpanIsSuspended` shows the second.
 
 **Test.** `TestAnyNumberOfLostSpansStayApart` in `internal/storage/state`. It replaces `TestTooManyLostSpansBecomeOne`, which required the bug.

@@ -36,9 +36,13 @@ Adding up is not enough to lift a suspension, since the keys between the head an
 That mend caused another bug, which the same test found. Working out the funds from `hold/` alone freed the holds whose keys there were lost, and erased the mismatch that had kept the account suspended.
 Each of a hold's two keys now brings back the other. If the funds fit the balance and still count more than the holds, the account stays suspended.
 
-A further independent test, by a model, got past that guard. A hold that had been voided came back from the backup, and made up for the lost one. The funds are now compared again once such holds are freed, and put back if they counted more.
-`TestAHoldThatHasEndedDoesNotPassForALostOne` failed before. The mend must free those holds after it has rewritten the funds, so the trace is still lost if it is interrupted in between, or if another `reconcile` then ends the suspension. A review by a model saw that the funds could then be put back over a live account, so that write now requires the suspension. No test has that race.
-The review also found that a lost hold still escapes if ended ones equal it in number and sum. And funds from the backup can pass for survivors, which keeps a sound account suspended until they are deleted.
+Further tests got past that guard, and [it was replaced](holds-after-a-mixed-restore.md).
+
+## Accounts of format 1
+
+These were at first left alone, since a bare number may be another program's. But a bare balance can come back from a backup after the account has been converted. Its count of entries is then missing, so posts would number theirs from 1.
+Such a head is now suspended if it was lost, or if the count exists or is lost. It is converted when the suspension ends, or put back as it was if there is no count, entry or ID.
+`TestAHeadOfFormat1CatchesUpBeforeAnyPost` and its neighbour failed before. We did not run this on real processes.
 
 ## Cost
 
@@ -46,7 +50,10 @@ Those two commands read each such account, exit with 3 if it is damaged, and wri
 
 ## What is left
 
-An account is not suspended if it is still in format 1, or if it lies wholly inside a lost span that stands for many small ones and has kept some keys. `reconcile` reports those. A hold is freed with no report if the funds go back together with both of its keys, though its repeat then fails as damaged. A lost day's mark goes unnoticed if a later one has survived. A program of 0.3 still gets a receipt from a surviving record while the account is suspended.
+Three gaps have marks: [merged spans](merged-lost-spans-undid-a-delete.md), [a lost day's mark](lost-day-mark.md) and [programs of 0.3](older-programs-miss-new-rules.md). Two more were suspected, and are as they should be.
+
+- A head from before a close reopens its account. Only the head records a close, so that is a lost write, which the operator is told to repeat. `TestACloseThatWentBackWithTheHeadCanBeRepeated` shows that this works.
+- One suspended account fails a trial balance, with its name. A total without it would be wrong, as `TestNoTrialBalanceLeavesOutASuspendedAccount` requires. `status --check` reads no ledger, and the command that left the account suspended has exited with 3.
 
 ## Tests
 

@@ -11,5 +11,7 @@ The records of transactions are stored with the IDs, so a committed transfer cou
 
 **Left.** Records are not carried from one copy to another, as keys are. So they are still lost if each of the newest copies has lost some IDs, or in a key group that only such a copy can read.
 Replicas that have a majority piece them together without `recover`.
+A copy reports only whether it lacks some IDs, and a patch carries only keys. Carrying records needs a new report and a new kind of patch, and was not built.
+That is `records-damaged-in-every-copy`. `TestARebuiltRangeHasTheRecordsThatAnyCopyHas` shows it, and fails if a copy with all its records is passed over.
 
 **Tests.** Two cases of `TestWhichRangesAreRebuiltAndFromWhat` in `internal/ops/recovery`, and `TestAPlanSaysThatLostRequestIDsMayCostTransactions` in `internal/cli`.
