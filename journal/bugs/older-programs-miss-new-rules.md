@@ -4,7 +4,7 @@
 
 ## A capture got both `declined` and `hold-ended`
 
-It showed once, with copies of one capture from both releases. That run's record was not kept, so the cause comes from 0.3's source.
+It showed once, with copies of one capture from both releases. We could not find that run's record, so the cause comes from 0.3's source.
 Release 0.3 records a decline as a post in the first account, on the sole condition that the ID is free. This release records `hold-ended` [as a note](../ledger-final-answers.md), which leaves the ID free on purpose.
 So a copy from 0.3 that broke its floor just before the hold ended can still record its decline after that note. Neither answer moves money.
 
