@@ -149,3 +149,11 @@ With a patience of 8 s, all 160 such ranges went over 10 s without a lease, wher
 It is now 1.5 s, and five trials took at most 5.9 to 8.6 s. In one of them a system range, which gets no patience, took 3.7 s. `TestAStarvedLeaderWithNoMajorityLeavesTimeForASuccessor` fails with 8 s.
 
 **The table of changes and the results above are those with 8 s.** Some of their gain has probably gone with it.
+
+## A failover can still be late
+
+A later independent test, by a model, repeated that case with 600 ranges, on five nodes that shared one core with ten busy loops. In an upgrade that was not final, two trials of six went over 10 s, to at most 10.7 s, and a system range once took 5.5 s.
+A new cluster took at most 8.8 s in six trials, and 0.3 went over in one of three. The cause was not traced, and no fix was tried.
+
+The simulation misses the limit at the final version too. With four seeds each and turns up to 50 ms late, the longest gap was 1.5 s. With 100 ms one seed had 13 s, with 200 ms three had over 10 s, and with 400 ms all had a range with no lease for the 20 s that were watched.
+That is `starved-failover-is-late`. `TestStarvedNodesFailOverInTime` shows it, and fails outright on a miss at 50 ms.

@@ -119,3 +119,36 @@ func TestLeasesComeToRestWhileLinksStayCutDuringAnUpgrade(t *testing.T) {
 	}
 	known.Failure(t, "futile-offers-before-finalizing", bug)
 }
+
+// Two nodes are dead, and the cut then leaves only the west with a majority.
+func TestStarvedNodesFailOverInTime(t *testing.T) {
+	t.Parallel()
+	late := func(lag string) (err error) {
+		for seed := uint64(1); seed <= 3; seed++ {
+			s := &script{world: newWorld(seed), names: make(map[string]*machine)}
+			if v := attempt(func() {
+				s.run("repeat 1: cluster machines=5; name E replica east/{00} east; name N replica east/{00} north; crowd all; traffic 20; " +
+					"starve all " + lag + "; advance 10s; kill E,N; advance 15s; cut east <-> north")
+				var unserved [allGroups]time.Duration
+				for range 2 * userLimit / gapStep {
+					s.advance(gapStep)
+					for g := range unserved {
+						if unserved[g] += gapStep; s.leases.holder(group(g)) != nil {
+							unserved[g] = 0
+						} else if unserved[g] > userLimit {
+							err = fmt.Errorf("with seed %d and turns up to %s late, %v had no lease for %v", seed, lag, group(g), userLimit)
+						}
+					}
+				}
+			}); v != nil {
+				t.Errorf("seed %d: %s", seed, v.what)
+			}
+			s.close()
+		}
+		return err
+	}
+	known.Failure(t, "starved-failover-is-late", late("200ms"))
+	if err := late("50ms"); err != nil {
+		t.Error(err)
+	}
+}
