@@ -145,7 +145,7 @@ Without --confirm it only shows what it would release.`,
 				})
 			}
 			if err != nil {
-				return fmt.Errorf("%w\nSome of the keys may have been released: repeat the command", err)
+				return fmt.Errorf("%w\nSome of the keys may have been released: repeat the command%s", err, parted.afterRepeat())
 			}
 		}
 		err = printResult(cmd, struct {
@@ -234,7 +234,7 @@ Without --confirm it only checks the backup, and shows what it would restore.`,
 				result.Keys += int64(len(parted.lostHeads))
 			}
 			if err != nil {
-				return errors.Join(err, errors.New("the keys that have not been restored are still lost: repeat the command"))
+				return errors.Join(err, errors.New("the keys that have not been restored are still lost: repeat the command"+parted.afterRepeat()))
 			}
 		}
 		return errors.Join(printResult(cmd, result, func(w io.Writer) { result.print(w, source.Manifest) }), parted.reconcile(cmd))

@@ -54,6 +54,14 @@ func (p partedAccounts) suspend(cmd *cobra.Command, store func(heads [][]byte) e
 	})
 }
 
+// afterRepeat ends the advice to repeat a command. That repeat knows nothing of the accounts whose keys are no longer lost.
+func (p partedAccounts) afterRepeat() string {
+	if len(p.merchants) == 0 {
+		return ""
+	}
+	return ", and then run 'leasekeeper ledger reconcile --all', since some accounts may stay suspended"
+}
+
 // reconcile lets those accounts go on that add up.
 func (p partedAccounts) reconcile(cmd *cobra.Command) error {
 	var damage []error

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -27,4 +28,18 @@ func TestAnAccountInsideAMergedSpanIsSuspended(t *testing.T) {
 		bug = errors.New("an account that has lost only its head passes for wholly lost")
 	}
 	known.Failure(t, "merged-lost-spans", bug)
+}
+
+func TestARepeatReconcilesTheAccountsThatAnInterruptedCommandHasFilled(t *testing.T) {
+	filled := keys.Span{Start: []byte("east/{00000001}/e/1"), End: []byte("east/{00000001}/e/2")}
+	left := keys.Span{Start: []byte("east/{00000002}/e/1"), End: []byte("east/{00000002}/e/2")}
+	first, repeat := accountsPartedBy(keys.NewSet(filled, left), nil), accountsPartedBy(keys.NewSet(left), nil)
+	if !strings.Contains(first.afterRepeat(), "reconcile --all") || !slices.Contains(repeat.merchants, first.merchants[1]) {
+		t.Errorf("the first run advises %q, and the repeat reconciles %v", first.afterRepeat(), repeat.merchants)
+	}
+	var bug error
+	if !slices.Contains(repeat.merchants, first.merchants[0]) {
+		bug = errors.New("the account that was filled stays suspended")
+	}
+	known.Failure(t, "interrupted-lost-restore", bug)
 }
