@@ -29,6 +29,12 @@ In the same test, none of 82 deletes was then stamped before its copy, and all f
 
 **What is left.** A program of 0.2 that relies on the order of its *own* writes to two ranges still has none in a feed's marks or a restored moment. It must be rebuilt.
 
+## A regression
+
+The fix first went by the keys' names alone. An independent test of clients, by a model, showed that the manual's own example uses such names. An application's delete of `shop/{42}/id/N` took up to 1 s, and with a deadline of 400 ms it failed 10 times of 10. That held for any program of 0.2, and for a later one's first request.
+
+The holder now also requires the archiver's condition on the group's `checking` key, which 0.2 puts on every purge.
+
 ## Test
 
 `TestOnlyAPurgeThatFollowsNoTimestampWaitsOutTheSkew` in `internal/store/serve`.

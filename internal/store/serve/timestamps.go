@@ -1,6 +1,7 @@
 package serve
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -94,8 +95,10 @@ func purgeDelay(req *api.Request, now clock.Wall) time.Duration {
 	return lead + clock.MaxLead
 }
 
+// purges tells the archiver's deletes from an application's by their condition that no check of the account has begun.
 func purges(b *api.Batch) bool {
+	guarded := slices.ContainsFunc(b.GetConditions(), func(c *api.Condition) bool { return bytes.HasSuffix(c.GetKey(), []byte("}/checking")) })
 	return slices.ContainsFunc(b.GetThenOps(), func(op *api.Op) bool {
-		return keys.IsArchivable(op.GetDelete().GetKey()) || keys.IsArchivable(op.GetDeleteRange().GetStart()) || purges(op.GetBatch())
+		return guarded && (keys.IsArchivable(op.GetDelete().GetKey()) || keys.IsArchivable(op.GetDeleteRange().GetStart())) || purges(op.GetBatch())
 	})
 }
