@@ -2,11 +2,13 @@ package verify
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -41,6 +43,8 @@ type continuous struct {
 	running  sync.WaitGroup
 	// tickers has one for each round that had traffic.
 	tickers []*ticker
+	// stops belongs to shard 0's goroutine until that ends.
+	stops []time.Time
 }
 
 // momentsTally is what the restores to a moment have found.
@@ -49,9 +53,6 @@ type momentsTally struct {
 	restores int
 	posts    int64
 }
-
-// window is a span of times that can be restored.
-type window struct{ From, To time.Time }
 
 // startContinuous returns nil for a cluster that has nodes of an earlier release.
 func (r *run) startContinuous(ctx context.Context) *continuous {
@@ -90,6 +91,9 @@ func (c *continuous) follow(ctx context.Context, shard int) error {
 		if kill(); !killed && strings.Contains(said.String(), "msg=following") {
 			return errors.Join(fmt.Errorf("it stopped: see %s", output.Name()), err)
 		}
+		if shard == 0 && ctx.Err() == nil {
+			c.stops = append(c.stops, time.Now())
+		}
 		sleep(ctx, time.Duration(dice.Int64N(int64(longestBreak))))
 	}
 	return nil
@@ -114,7 +118,8 @@ func (c *continuous) finish(ctx context.Context) error {
 	if c.close(); ctx.Err() != nil {
 		return context.Cause(ctx)
 	}
-	if err != nil || len(windows) != 1 {
+	began, globErr := fs.Glob(os.DirFS(c.location), "events/restart-*")
+	if err = cmp.Or(err, globErr, backupCourse{c.tally.firstWrongClock, c.stops, len(began)}.judge(windows)); err != nil {
 		c.broke(&c.tally.moments.findings, "the continuous backup should have one window, up to the last round, and has %v: %v", windows, err)
 		return nil
 	}
@@ -126,7 +131,7 @@ func (c *continuous) finish(ctx context.Context) error {
 		if length <= 0 {
 			continue
 		}
-		moment := t.ended.Add(-time.Duration(dice.Int64N(int64(length))))
+		moment := restoredFor(windows, t.ended.Add(-time.Duration(dice.Int64N(int64(length)))))
 		c.say("Restoring the continuous backup to %v, in round %d.", seconds(moment.Sub(c.log.began)), t.number)
 		t.cleanups = nil // The round has run its own.
 		if err := errors.Join(c.judgeMoment(ctx, t, moment), t.cleanUp()); err != nil {
