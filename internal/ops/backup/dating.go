@@ -29,6 +29,10 @@ func (r reading) countTo(t clock.Timestamp) (unixMilli int64) {
 	return r.unixMilli + t.UnixMilli() - r.timestamp.UnixMilli()
 }
 
+// dipBefore returns how many milliseconds the clocks are taken to have lost before they gained so many, since a
+// leap hides the time in which they were slow. A gain that a late answer can explain is no leap.
+func dipBefore(gain int64) int64 { return max(gain-readingWait.Milliseconds(), 0) }
+
 // readings are in the order in which they were taken.
 type readings []reading
 
@@ -43,14 +47,22 @@ func (all *readings) date(t clock.Timestamp, now time.Time) (unixMilli int64) {
 	case i < 0:
 		return min(lastOf(*all).countTo(t), now.UnixMilli())
 	}
-	passedBy := (*all)[i].unixMilli
+	passed := (*all)[i]
 	*all = (*all)[max(i-1, 0):]
-	unixMilli = min((*all)[0].countTo(t), passedBy)
+	counted := (*all)[0].countTo(t)
+	unixMilli = min(counted+dipBefore(counted-passed.countTo(t)), passed.unixMilli)
 	// When every node restarts, clocks that were ahead fall back to their last logged times, and may pass t again.
-	for _, later := range (*all)[1:] {
-		unixMilli = max(unixMilli, min(later.countTo(t), later.unixMilli))
+	for i, later := range (*all)[1:] {
+		if earlier := (*all)[i]; earlier.timestamp < t || earlier.mayHaveFallenBy(later) {
+			unixMilli = max(unixMilli, min(later.countTo(t), later.unixMilli))
+		}
 	}
 	return unixMilli
+}
+
+// mayHaveFallenBy reports whether the clocks went on to a later reading more slowly than running ones can.
+func (r reading) mayHaveFallenBy(later reading) bool {
+	return 2*(later.timestamp-r.timestamp).UnixMilli() < later.unixMilli-r.unixMilli-readingWait.Milliseconds()
 }
 
 // earliest returns a time before which the clocks had not passed t, if there are readings on both sides of it.

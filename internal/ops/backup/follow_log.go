@@ -123,15 +123,23 @@ func (w *logWriter) follow(ctx context.Context) error {
 		defer close(full)
 		readErr = w.read(reading, from, full)
 	}()
-	for p := range full {
-		if saveErr == nil {
-			saveErr = w.save(saving, p)
-		}
-		if saveErr != nil {
-			stopReading()
+	for {
+		select {
+		case <-time.After(segmentEvery):
+			// The clocks may leap while marks stand still, and only a reading shows when.
+			w.readClocks(reading)
+		case p, open := <-full:
+			if !open {
+				return cmp.Or(saveErr, readErr)
+			}
+			if saveErr == nil {
+				saveErr = w.save(saving, p)
+			}
+			if saveErr != nil {
+				stopReading()
+			}
 		}
 	}
-	return cmp.Or(saveErr, readErr)
 }
 
 // read divides the feed into segments.
@@ -167,10 +175,35 @@ func (f *follower) read(ctx context.Context, from backuplog.Mark, full chan<- pe
 	return nil
 }
 
+// save writes one segment, or several if the clocks leapt or stood still on the way to p's mark.
+// The first has all the records, so each may have the mark's cursor.
 func (w *logWriter) save(ctx context.Context, p pending) error {
+	if last := lastOf(w.readings); last.timestamp < p.mark.Time || time.Since(time.UnixMilli(last.unixMilli)) > segmentEvery/2 {
+		w.readClocks(ctx)
+	}
+	var steps []clock.Timestamp
+	if w.last.Cursor != "" {
+		steps = w.readings.stepsBetween(w.last.Mark, p.mark.Time)
+	}
+	for _, p.mark.Time = range append(steps, p.mark.Time) {
+		if err := w.saveSegment(ctx, p); err != nil {
+			return err
+		}
+		p.records = nil
+	}
+	return nil
+}
+
+func (w *logWriter) readClocks(ctx context.Context) {
+	if next, answered := w.cluster.readClocks(ctx); answered {
+		w.readings = append(w.readings, next)
+	}
+}
+
+func (w *logWriter) saveSegment(ctx context.Context, p pending) error {
 	shard := w.opts.Shard.Index
 	h := backuplog.Header{Place: w.place(shard, w.last.Number+1), Mark: p.mark, Previous: w.last.Cursor, Revoked: max(w.last.Revoked, w.revoked.Load())}
-	h.UnixMilli, h.Doubt = w.date(ctx, h.Time)
+	h.UnixMilli, h.Doubt = w.date(h.Time)
 	if h.Previous != "" {
 		if w.last.UnixMilli-time.Now().UnixMilli() > longestStepBack.Milliseconds() {
 			return errClockSetBack
@@ -197,15 +230,10 @@ func (w *logWriter) save(ctx context.Context, p pending) error {
 	return err
 }
 
-// date returns the time of a mark, and its doubt. It reads the nodes' clocks about once for each segmentEvery.
-func (w *logWriter) date(ctx context.Context, t clock.Timestamp) (unixMilli, doubt int64) {
+// date returns the time of a mark, and its doubt.
+func (w *logWriter) date(t clock.Timestamp) (unixMilli, doubt int64) {
 	if w.last.Cursor != "" && t == w.last.Time {
 		return w.last.UnixMilli, w.last.Doubt
-	}
-	if last := lastOf(w.readings); last.timestamp < t || time.Since(time.UnixMilli(last.unixMilli)) > segmentEvery/2 {
-		if next, answered := w.cluster.readClocks(ctx); answered {
-			w.readings = append(w.readings, next)
-		}
 	}
 	earliest, known := w.readings.earliest(t)
 	if unixMilli = w.readings.date(t, time.Now()); known {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
 )
 
@@ -13,14 +14,32 @@ const earliestCut = 15 * time.Second
 // vagueBetween returns the times after one mark, up to the next, whose cuts might be more than earliestCut early.
 // There are some only if timestamps left the time of day while no follower was watching them.
 func vagueBetween(before, after backuplog.Mark) (_ Window, vague bool) {
-	elapsed := after.UnixMilli - before.UnixMilli
-	drift := after.Time.UnixMilli() - before.Time.UnixMilli() - elapsed
+	drift := driftBetween(before, after)
 	limit, last := earliestCut.Milliseconds(), after.UnixMilli
 	if after.Doubt <= limit {
 		last--
 	}
-	early := min(max(drift, -drift), elapsed) + max(before.Doubt, after.Doubt)
-	return Window{time.UnixMilli(before.UnixMilli + 1).UTC(), time.UnixMilli(last).UTC()}, early > limit && last > before.UnixMilli
+	// No cut precedes the earlier mark, so the times soon after that are close enough, however the clocks ran.
+	first := before.UnixMilli + max(limit-before.Doubt, 0) + 1
+	early := max(drift+dipBefore(drift), -drift) + max(before.Doubt, after.Doubt)
+	return Window{time.UnixMilli(first).UTC(), time.UnixMilli(last).UTC()}, early > limit && first <= last
+}
+
+// stepsBetween returns the timestamps at which a log needs marks on its way from one mark to t, so that no time that
+// the readings can date is vague, and no leap is hidden. There are none while timestamps keep pace with the time of day.
+func (all *readings) stepsBetween(from backuplog.Mark, t clock.Timestamp) (steps []clock.Timestamp) {
+	for i := 1; i < len(*all); i++ {
+		r, next := (*all)[i-1], (*all)[i]
+		// This is as late and as doubtful as a mark between the two readings can be.
+		worst := backuplog.Mark{Time: next.timestamp, UnixMilli: next.unixMilli, Doubt: next.unixMilli - r.unixMilli}
+		_, vague := vagueBetween(from, worst)
+		leapt := dipBefore(r.countTo(next.timestamp)-next.unixMilli) > 0
+		if (vague || leapt) && from.Time < r.timestamp && r.timestamp < t {
+			steps = append(steps, r.timestamp)
+			from = backuplog.Mark{Time: r.timestamp, UnixMilli: r.unixMilli, Doubt: worst.Doubt}
+		}
+	}
+	return steps
 }
 
 // chooseExact is choose, for the times that are not vague.
@@ -32,7 +51,7 @@ func (s *survey) chooseExact(ctx context.Context, at time.Time) (*reach, time.Ti
 		}
 		before, after, err := s.marksAround(ctx, r, moment.UnixMilli())
 		w, vague := vagueBetween(before, after)
-		if err != nil || !vague || moment.After(w.To) {
+		if err != nil || !vague || moment.Before(w.From) || moment.After(w.To) {
 			return r, moment, err
 		}
 		at = w.From.Add(-time.Millisecond)

@@ -1,10 +1,12 @@
 package backup
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
 )
@@ -36,6 +38,102 @@ func TestNoMomentIsRestoredFarEarlierThanItSays(t *testing.T) {
 			}
 		}
 	}
+}
+
+// The marks stand still from second 90 to second 190, and the follower reads the clocks every two seconds.
+func TestEveryTimeThatAFollowerWatchedCanBeRestored(t *testing.T) {
+	const year = 365 * 86400 * 1000
+	for name, stamp := range map[string]func(milli int64) int64{
+		"half speed":              func(m int64) int64 { return 45_000 + m/2 },
+		"a leap":                  func(m int64) int64 { return m + year*min(m/131_000, 1) },
+		"a leap, then half speed": func(m int64) int64 { return m + (year-m/2)*min(m/131_000, 1) },
+		"half speed, then a leap": func(m int64) int64 { return 45_000 + m/2 + year*min(m/131_000, 1) },
+		"a dip between two marks": func(m int64) int64 {
+			if m > 120_000 && m < 131_000 {
+				return 60_000 + m/2
+			}
+			return m
+		},
+		"right clocks": func(m int64) int64 { return m },
+	} {
+		s := newSketch(t)
+		f := s.follower()
+		w := &logWriter{follower: f, last: *f.saved.Load()}
+		w.last.Cursor = "any"
+		at := func(milli int64) clock.Timestamp { return clock.Timestamp(1000 * stamp(milli)) }
+		for milli := int64(90_000); milli <= 194_000; milli += 2000 {
+			w.readings = append(w.readings, reading{at(milli), milli})
+		}
+		s.check(w.save(t.Context(), pending{mark: backuplog.Mark{Cursor: "any", Time: at(190_000)}}))
+		if name == "right clocks" && w.last.Number != 10 {
+			t.Errorf("%s: it saved %d segments for one mark", name, w.last.Number-9)
+		}
+		last, err := backuplog.Encode(backuplog.Header{Place: s.place(1, 10), Mark: w.last.Mark}, nil)
+		s.check(err)
+		s.check(s.log(1).Put(t.Context(), backuplog.Name(10), last))
+		found, err := s.survey(t.Context())
+		s.check(err)
+		for milli := int64(90_000); milli <= 190_000; milli += 500 {
+			r, moment, err := found.chooseExact(t.Context(), time.UnixMilli(milli))
+			s.check(err)
+			cut, err := found.cutAt(t.Context(), r, moment.UnixMilli())
+			s.check(err)
+			if moment.UnixMilli() != milli || cut > at(milli) || cut < at(milli-15_000) {
+				t.Errorf("%s: millisecond %d gave %d, with the cut %d", name, milli, moment.UnixMilli(), cut)
+				break
+			}
+		}
+	}
+}
+
+func TestOnlyTimesWhoseCutsMayBeFarTooEarlyAreVague(t *testing.T) {
+	const year = 365 * 86400 * 1e6
+	before := backuplog.Mark{Time: 10e6, UnixMilli: 10_000, Doubt: 2}
+	if w, vague := vagueBetween(before, backuplog.Mark{Time: year, UnixMilli: 20_200, Doubt: 5100}); vague {
+		t.Errorf("between marks that are 10 s apart, the times %v are vague", w)
+	}
+	after := backuplog.Mark{Time: year, UnixMilli: 40_000}
+	if w, vague := vagueBetween(before, after); !vague || w.From.UnixMilli() != 24_999 || w.To.UnixMilli() != 39_999 {
+		t.Errorf("between marks that are 30 s apart, the times %v are vague: %v", w, vague)
+	}
+	if cut := cutBetween(before, after, 40_000); cut != after.Time {
+		t.Errorf("the first time after the vague ones has the cut %d, from before the leap", cut)
+	}
+}
+
+func TestAFollowerReadsTheClocksWhileNoMarkComes(t *testing.T) {
+	f := newSketch(t).follower()
+	node := identifier{asked: make(chan struct{})}
+	f.opts.Addrs = []string{serve(t, node)}
+	f.cluster = newCluster(f.opts.Options)
+	defer f.cluster.conns.Close()
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	ended := make(chan error)
+	go func() { ended <- (&logWriter{follower: f}).follow(ctx) }()
+	select {
+	case <-node.asked:
+		stop()
+		t.Log("it ended with", <-ended)
+	case err := <-ended:
+		t.Errorf("it ended with no reading: %v", err)
+	case <-time.After(30 * time.Second):
+		t.Error("it took no reading")
+	}
+}
+
+// identifier is a node that has a clock and no feed.
+type identifier struct {
+	api.UnimplementedBackupServer
+	asked chan struct{}
+}
+
+func (n identifier) Identify(ctx context.Context, _ *api.IdentifyRequest) (*api.IdentifyResponse, error) {
+	select {
+	case n.asked <- struct{}{}:
+	case <-ctx.Done():
+	}
+	return new(api.IdentifyResponse), nil
 }
 
 func TestVagueTimesAreLeftOutOfTheWindows(t *testing.T) {

@@ -200,10 +200,19 @@ func (s *survey) marksAround(ctx context.Context, r *reach, unixMilli int64) (be
 }
 
 // cutBetween returns the timestamp of a time between two marks. Timestamps are Unix microseconds, but can lead the
-// clocks. If the lead changed between the marks it takes the smaller, since a cut may be early and must not be late.
+// clocks. A cut may be early and must not be late, so it takes the least lead that there may have been between the marks.
 func cutBetween(before, after backuplog.Mark, unixMilli int64) clock.Timestamp {
-	lead := min(before.Time.UnixMilli()-before.UnixMilli, after.Time.UnixMilli()-after.UnixMilli)
+	if unixMilli >= after.UnixMilli {
+		return after.Time
+	}
+	drift := driftBetween(before, after)
+	lead := before.Time.UnixMilli() - before.UnixMilli + min(drift, -dipBefore(drift))
 	return min(max(clock.Timestamp((unixMilli+lead)*1000), before.Time), after.Time)
+}
+
+// driftBetween returns by how many milliseconds the lead of timestamps over the time of day rose between two marks.
+func driftBetween(before, after backuplog.Mark) int64 {
+	return after.Time.UnixMilli() - before.Time.UnixMilli() - (after.UnixMilli - before.UnixMilli)
 }
 
 // joinWindows returns the times that any base reaches, in order.

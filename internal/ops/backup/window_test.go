@@ -22,10 +22,13 @@ func TestWhenAMarkWas(t *testing.T) {
 		"the clocks agree":            {readings{{10 * second, 10_000}, {20 * second, 20_000}}, 13 * second, 13_000},
 		"timestamps are a year on":    {readings{{year + 10*second, 10_000}, {year + 20*second, 20_000}}, year + 13*second, 13_000},
 		"before the first reading":    {readings{{20 * second, 20_000}}, 13 * second, 13_000},
-		"before a leap":               {readings{{10 * second, 10_000}, {year + 20*second, 20_000}}, 13 * second, 13_000},
+		"before a leap":               {readings{{10 * second, 10_000}, {year + 20*second, 20_000}}, 13 * second, 20_000},
 		"after a leap":                {readings{{10 * second, 10_000}, {year + 20*second, 20_000}}, year + 17*second, 20_000},
 		"around a time of no ticks":   {readings{{10 * second, 10_000}, {20 * second, 80_000}}, 13 * second, 73_000},
 		"no node has answered since":  {readings{{10 * second, 10_000}}, 13 * second, 13_000},
+		"at half speed":               {readings{{12 * second, 10_000}, {13 * second, 12_000}, {40 * second, 66_000}}, 13 * second, 12_000},
+		"fallen back out of sight":    {readings{{10 * second, 10_000}, {15 * second, 15_000}, {16 * second, 40_000}}, 13 * second, 37_000},
+		"fallen back, and come again": {readings{{10 * second, 10_000}, {15 * second, 15_000}, {12 * second, 40_000}, {14 * second, 44_000}}, 13 * second, 43_000},
 		"no node has ever answered":   {nil, 13 * second, 99_000},
 		"the clocks have fallen back": {readings{{10 * second, 10_000}, {15 * second, 15_000}, {14 * second, 40_000}}, 13 * second, 39_000},
 	} {
@@ -132,7 +135,15 @@ func TestWhatWasSavedWhileAClockWasAheadIsNotTheLastMoment(t *testing.T) {
 
 func TestACutIsNeverLateAcrossALeap(t *testing.T) {
 	before, after := backuplog.Mark{Time: 10e6, UnixMilli: 10_000}, backuplog.Mark{Time: 9020e6, UnixMilli: 20_000}
-	if got := cutBetween(before, after, 13_000); got != 13e6 {
+	// Before they leapt, the clocks may have run at half speed, or stood still while the nodes were down.
+	if got := cutBetween(before, after, 13_000); got != before.Time {
+		t.Errorf("got %d", got)
+	}
+}
+
+func TestALateReadingIsNoLeap(t *testing.T) {
+	before, after := backuplog.Mark{Time: 10e6, UnixMilli: 10_250}, backuplog.Mark{Time: 20e6, UnixMilli: 20_000}
+	if got := cutBetween(before, after, 13_000); got != 12_750_000 {
 		t.Errorf("got %d", got)
 	}
 }
