@@ -10,6 +10,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func TestWhenAMarkWas(t *testing.T) {
@@ -139,6 +140,19 @@ func TestACutIsNeverLateAcrossALeap(t *testing.T) {
 	if got := cutBetween(before, after, 13_000); got != before.Time {
 		t.Errorf("got %d", got)
 	}
+}
+
+// While no follower runs, the nodes' clocks are set back for a minute and then put right.
+func TestACutIsNotLateAfterClocksErredUnwatched(t *testing.T) {
+	before, after := backuplog.Mark{Time: 10e6, UnixMilli: 10_000}, backuplog.Mark{Time: 71e6, UnixMilli: 71_000}
+	var late error
+	switch cut := cutBetween(before, after, 70_000); {
+	case cut > 70e6:
+		t.Errorf("the cut %d is later than right clocks would make it", cut)
+	case cut > 40e6:
+		late = fmt.Errorf("the clocks had reached second 40, and the cut is %d", cut)
+	}
+	known.Failure(t, "clocks-err-unwatched", late)
 }
 
 func TestALateReadingIsNoLeap(t *testing.T) {
