@@ -10,6 +10,6 @@ Any read or write that waits for a stuck part did the same.
 **Fix.** Once a part has been open for as long as a request may wait, only prepares hold new parts back in its group. The same run then made 190 transfers, and the slowest took 22 ms.
 Prepares keep their order, since that is what breaks circles of waiting. A longer pause before the purge had only made this rarer.
 
-**Cost.** While a group always has a part that is over a second old, new ones can keep a waiting request out. The purge itself still fails until the leg ends, and a later sweep takes it up.
+**Cost.** While a group always had a part that was over a second old, new ones could keep a waiting request out. [A later fix](a-scan-behind-a-stuck-leg-stalled-other-accounts.md) narrowed the rule. The purge itself still fails until the leg ends, and a later sweep takes it up.
 
 **Test.** `TestARequestThatWaitsForAStuckPartHoldsNoTransactionBack`, which failed before.

@@ -121,9 +121,9 @@ type Queue[T any] struct {
 	// Unapplied has the parts whose resolutions have been evaluated and have yet to apply.
 	// A write is evaluated over those resolutions, but a read would miss them.
 	Unapplied []*Record
-	// Stuck has the groups in which a part has been open for as long as a request may wait, as when another of its
-	// ranges is down. Only a prepare holds others back there, since that would stall the group and still not empty it.
-	Stuck map[string]bool
+	// Stuck has, by group, each part that has been the first of its group's open parts for as long as a request
+	// may wait, as when another of its ranges is down. It may still have some that have since ended.
+	Stuck map[string]*Record
 }
 
 // Places returns the places in order. The slice is good until the queue changes.
@@ -138,7 +138,24 @@ func (q *Queue[T]) Blocks(t *Table, c *Claim) bool {
 		if !c.prepares || p.age.Compare(c.age) >= 0 {
 			break
 		}
-		if p.holdsBack(c) && (p.prepares || !q.Stuck[string(c.group)]) {
+		if p.holdsBack(c) && (p.prepares || !q.waitsForStuck(t, p)) {
+			return true
+		}
+	}
+	return false
+}
+
+// waitsForStuck reports whether p would still have to wait if no new part came. To hold those back would then only
+// stall the groups that p covers. A prepare holds them back even so, since the order of prepares is what breaks circles.
+func (q *Queue[T]) waitsForStuck(t *Table, p *Place[T]) bool {
+	keepsOut := func(r *Record) bool {
+		return r != nil && t.Find(r.Group, r.ID) == r && (p.Contended || p.excludedBy(r))
+	}
+	if p.group != nil {
+		return keepsOut(q.Stuck[string(p.group)])
+	}
+	for _, r := range q.Stuck {
+		if keepsOut(r) {
 			return true
 		}
 	}

@@ -51,7 +51,7 @@ type watch struct {
 	due    clock.Mono
 	// late means that it has been due before.
 	late bool
-	// since is when Tend first saw the record.
+	// since is when Tend first saw the record at the front of its group's open parts.
 	since clock.Mono
 }
 
@@ -110,9 +110,6 @@ func (l *Locks) dueRecords(now clock.Mono, census *Census) (due []*txn.Record) {
 	l.queue.Stuck = nil
 	for i := range l.watched {
 		w, patience := &l.watched[i], committedPatience
-		if w.since == unset {
-			w.since = now
-		}
 		if w.record.Open() {
 			patience = openPatience
 			l.noteIfStuck(w, now)
@@ -128,14 +125,22 @@ func (l *Locks) dueRecords(now clock.Mono, census *Census) (due []*txn.Record) {
 	return due
 }
 
+// noteIfStuck counts a part's time only once those before it have ended. Otherwise slow parts that overlap
+// would each let the next one pass a waiting request, for ever.
 func (l *Locks) noteIfStuck(w *watch, now clock.Mono) {
+	if l.table.OpenIn(w.record.Group)[0] != w.record {
+		return
+	}
+	if w.since == unset {
+		w.since = now
+	}
 	if now.Sub(w.since) < maxWait {
 		return
 	}
 	if l.queue.Stuck == nil {
-		l.queue.Stuck = map[string]bool{}
+		l.queue.Stuck = map[string]*txn.Record{}
 	}
-	l.queue.Stuck[string(w.record.Group)] = true
+	l.queue.Stuck[string(w.record.Group)] = w.record
 }
 
 // waitAfresh follows a sign that the driver of a record, which may be nil, is alive.
