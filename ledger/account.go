@@ -108,8 +108,8 @@ func (l *Ledger) Close(ctx context.Context, m Merchant) (Account, error) {
 	}
 	head := m.keys().head()
 	if l.transactor != nil {
-		// A transaction is refused while the cluster may still have nodes of release 0.2, which have no answer for a post to a closed account.
-		if _, err := l.transactor.Transact(ctx, client.Part{Batch: client.Batch{Then: []client.Op{client.Get(string(head))}}}); err != nil {
+		// Nodes of release 0.2 have no answer for a post to a closed account.
+		if err := l.requireTransactions(ctx, m); err != nil {
 			return Account{}, err
 		}
 	}
@@ -125,6 +125,13 @@ func (l *Ledger) Close(ctx context.Context, m Merchant) (Account, error) {
 		return Account{}, fmt.Errorf("%w: %s has a balance of %d, and %d is held", ErrNotEmpty, m.Name(), a.Balance, a.Held)
 	}
 	return a, err
+}
+
+// requireTransactions fails while the cluster may still have nodes of release 0.2. Its part commutes with every
+// leg. One that locked the account would wait for a stuck leg, and hold back all the transfers that came later.
+func (l *Ledger) requireTransactions(ctx context.Context, m Merchant) error {
+	_, err := l.transactor.Transact(ctx, client.Part{Commuting: true, Batch: client.Batch{If: []client.Condition{client.Exists(m.keys().of(currencyKey))}}})
+	return err
 }
 
 // Account returns the state of m's account, or ErrNoAccount. It first records the end of any holds that have expired, if it can.

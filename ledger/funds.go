@@ -80,11 +80,14 @@ func (l *Ledger) allowHolds(ctx context.Context, m Merchant) error {
 	} else if l.transactor == nil {
 		return errNoTransactor
 	}
-	// As a transaction, this is refused while the cluster may still have nodes of release 0.2. Their
-	// service could no longer post to the account, and nothing could capture its holds.
+	// The service of a node of release 0.2 could no longer post to the account, and nothing could capture its holds.
+	if err := l.requireTransactions(ctx, m); err != nil {
+		return err
+	}
+	// This overtakes nothing, since the legs that are open know of no funds.
 	const balance, written = 0, 1
 	head := k.head()
-	_, err = l.transactor.Transact(ctx, client.Part{Batch: client.Batch{
+	_, err = l.transactor.Do(ctx, client.Batch{
 		If: []client.Condition{client.Exists(k.of(currencyKey)), head.field(writtenField).Is(client.Less, holdingMark)},
 		Then: []client.Op{
 			balance: head.field(balanceField).Add(0),
@@ -92,7 +95,7 @@ func (l *Ledger) allowHolds(ctx context.Context, m Merchant) error {
 			client.Put(k.of(fundsKey), []byte(" 0 0 "), client.InValue(balance, 0, 0), client.InValue(written, len(" 0 0 "), 0)),
 			head.field(writtenField).Raise(holdingMark),
 		},
-	}})
+	})
 	if errors.Is(err, client.ErrNotInteger) {
 		return m.damaged("%v", err)
 	}
