@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -97,9 +98,13 @@ func askUpgrade(ctx context.Context, c *cluster, finalizing bool) (*upgradeRepor
 		return invoke(ctx, method, req, reply, conn, opts...)
 	}))
 	defer pool.Close()
+	var passedOver string
 	for addrs := slices.Clone(c.addrs.list); len(addrs) > 0; {
 		best := c.awaitNode(ctx, pool, addrs)
-		if best.err != nil {
+		if best.err != nil && passedOver != "" && ctx.Err() == nil {
+			return nil, fmt.Errorf("%s runs an earlier release, and no other node answered on release %s: start one on it, and name it in --addr\nAt %s: %s",
+				passedOver, version.Release, strings.Join(addrs, ","), status.Convert(best.err).Message())
+		} else if best.err != nil {
 			return nil, c.explain(best.err)
 		}
 		c.id = cmp.Or(c.id, best.cluster)
@@ -112,6 +117,7 @@ func askUpgrade(ctx context.Context, c *cluster, finalizing bool) (*upgradeRepor
 			}
 			return newUpgradeReport(report), c.explain(err)
 		}
+		passedOver = best.addr
 		addrs = slices.DeleteFunc(addrs, func(addr string) bool { return addr == best.addr })
 	}
 	return nil, fmt.Errorf("every node at %s runs an earlier release: restart the nodes on release %s one at a time, and name one that has been",
