@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -11,13 +12,19 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/net/transport"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
 	"tallybrook.example/leasekeeper/internal/ops/admin"
 	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // listedAt returns the ID that the cluster's list of nodes has at an address.
@@ -113,6 +120,25 @@ func TestADecommissionedAddressCanBeginAnotherCluster(t *testing.T) {
 	}
 }
 
+// namedWith waits until n names addr to a command that checks its --addr, and returns all that it names.
+func namedWith(t *testing.T, n *testNode, addr string) (named []string) {
+	probe := healthpb.NewHealthClient(n.conn())
+	eventually(t, func() error {
+		var header metadata.MD
+		_, err := probe.Check(rpc.AskAddresses(t.Context()), &healthpb.HealthCheckRequest{}, grpc.Header(&header))
+		named = rpc.NamedAddresses(header)
+		return errors.Join(err, mentionsAddress(named, addr))
+	})
+	return named
+}
+
+func mentionsAddress(named []string, addr string) error {
+	if !slices.Contains(named, addr) {
+		return fmt.Errorf("%s is not among the cluster's addresses, %v", addr, named)
+	}
+	return nil
+}
+
 func TestARecordFollowsANodeBackToItsOldAddress(t *testing.T) {
 	t.Parallel()
 	nodes := newCluster(t)
@@ -124,6 +150,7 @@ func TestARecordFollowsANodeBackToItsOldAddress(t *testing.T) {
 	n.cfg.Addr, _ = freeAddrs(t)
 	n.start()
 	listedAt(t, operator, n.cfg.Addr)
+	known.Failure(t, "old-address-counts-against", mentionsAddress(namedWith(t, nodes[0], n.cfg.Addr), home))
 	n.stop()
 	// A crash would have come before the node had saved its new record.
 	must(t, os.WriteFile(cache, before, 0o600))

@@ -39,3 +39,10 @@ A node of 0.3 lists no addresses, and is believed as before. A list that has pas
 `TestACommandKeepsToOneCluster` and `TestACommandActsOnlyOnAClusterThatHasMostOfItsAddresses` in `internal/cli`, and `TestAPutRefusesTheAddressesOfTwoClusters` in `test/faults`.
 
 An independent test of that change, by a model, found two lists that were refused. An address with no host, such as `:7000`, was not resolved, and now is. The address that a node has moved from is recorded nowhere, so it still counts against the cluster. The manual had said otherwise.
+
+## Still open: `old-address-counts-against`
+
+To a command, a moved node's old address looks exactly like the address of another cluster's node that is down. So no change to the command alone can accept the first and refuse the second.
+A trial kept the last address in each node's record, and the command then passed on real nodes. But 0.3 drops that field, so the comparison that tells two histories of the list of nodes apart had to ignore it. That change had no run of the fault tests, and was held back: the refusal harms nothing, and names the address.
+
+`TestARecordFollowsANodeBackToItsOldAddress` marks the missing address, and fails if the new one is missing.
