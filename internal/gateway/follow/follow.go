@@ -87,7 +87,7 @@ func Run(ctx context.Context, cluster Cluster, req *api.FeedRequest, deliver fun
 	f := &follower{
 		Cluster: cluster, request: req, tracker: tracker, deliver: deliver,
 		began: time.Now(), keepaliveAt: clock.Mono(keepaliveEvery), giveUpAt: clock.Mono(roomTimeout),
-		detours: detours{failures: map[ranges.NodeID]int{}}, turns: make(turns, 1),
+		detours: detours{failures: map[ranges.NodeID]int{}}, turns: newTurns(),
 		calls: map[ranges.NodeID]*call{}, refusedBy: map[ranges.NodeID]bool{}, events: make(chan event), nodes: make(chan *api.LocateResponse),
 	}
 	defer f.work.Wait()

@@ -230,24 +230,98 @@ func (p *slowPull) Recv() (*api.PullResponse, error) {
 }
 
 func TestASourceOnASlowLinkLeavesTheOthersMostOfTheirTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const slow, fast, lasts = 450 * time.Millisecond, 5 * time.Millisecond, 5 * time.Second
-		cluster := largeChanges(128<<10, quota.New(1<<30, "memory"))
-		cluster.Pull = func(ctx context.Context, node ranges.NodeID, _ string) (api.Feed_PullClient, error) {
-			takes := map[ranges.NodeID]time.Duration{1: slow, 2: fast}[node]
-			return &slowPull{largePull{done: ctx.Done(), value: make([]byte, 128<<10)}, takes}, nil
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), lasts)
-		defer cancel()
-		got := 0
-		err := Run(ctx, cluster, new(api.FeedRequest), func(resp *api.FeedResponse) error {
-			got += len(resp.Changes)
-			return nil
+	// The second is just faster than promptLink.
+	for _, slow := range []time.Duration{450 * time.Millisecond, 125 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			const fast, lasts = 5 * time.Millisecond, 5 * time.Second
+			cluster := largeChanges(128<<10, quota.New(1<<30, "memory"))
+			cluster.Pull = func(ctx context.Context, node ranges.NodeID, _ string) (api.Feed_PullClient, error) {
+				takes := map[ranges.NodeID]time.Duration{1: slow, 2: fast}[node]
+				return &slowPull{largePull{done: ctx.Done(), value: make([]byte, 128<<10)}, takes}, nil
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), lasts)
+			defer cancel()
+			got := 0
+			err := Run(ctx, cluster, new(api.FeedRequest), func(resp *api.FeedResponse) error {
+				got += len(resp.Changes)
+				return nil
+			})
+			if alone := int(lasts / fast); got < alone/2 {
+				t.Errorf("beside responses that take %v the feed got %d changes, where the fast source alone gives %d, and then: %v", slow, got, alone, err)
+			}
 		})
-		if alone := int(lasts / fast); got < alone/2 {
-			t.Errorf("the feed got %d changes, where the fast source alone gives %d, and then: %v", got, alone, err)
+	}
+}
+
+func TestAPausedFeedOfManyDistantSourcesHoldsLittleRoom(t *testing.T) {
+	for _, size := range []int{AnnouncedBytes + 1, 128 << 10, 300 << 10, 800 << 10} {
+		synctest.Test(t, func(t *testing.T) {
+			var held atomic.Int64
+			room := func(_ context.Context, bytes int) (func(), error) {
+				held.Add(int64(bytes))
+				return func() {}, nil
+			}
+			feed := newTurns()
+			for range 90 {
+				go func() {
+					if r, err := feed.reserve(t.Context(), room, size); err == nil {
+						// The link has a round trip of 140 ms, and carries twice promptLink.
+						time.Sleep(140*time.Millisecond + time.Duration(size)*time.Second/(2*promptLink))
+						r.arrived()
+					}
+				}()
+			}
+			time.Sleep(time.Minute)
+			if held.Load() > int64(max(size, 512<<10)) {
+				t.Errorf("it holds room for %d responses of %d bytes", held.Load()/int64(size), size)
+			}
+		})
+	}
+}
+
+func TestPausedFeedsTakeNoMoreThanTheRoomThatTheyAreGiven(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const feeds, size, budget = 120, 7 << 20, 256 << 20
+		var running sync.WaitGroup
+		var given, refused atomic.Int64
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		memory := quota.New(budget, "memory")
+		cluster := largeChanges(size, memory)
+		uncounted := cluster.Pull
+		cluster.Pull = func(ctx context.Context, node ranges.NodeID, addr string) (api.Feed_PullClient, error) {
+			stream, err := uncounted(ctx, node, addr)
+			return countedPull{stream, &given}, err
+		}
+		for range feeds {
+			running.Go(func() {
+				err := Run(ctx, cluster, new(api.FeedRequest), func(*api.FeedResponse) error {
+					<-ctx.Done()
+					return ctx.Err()
+				})
+				if status.Code(err) == codes.ResourceExhausted {
+					refused.Add(1)
+				}
+			})
+		}
+		if running.Wait(); given.Load()*size > budget || refused.Load() == 0 {
+			t.Errorf("paused feeds took %d bytes of changes, and %d were refused", given.Load()*size, refused.Load())
+		}
+		if _, err := memory.Try(1, budget*3/4); err != nil {
+			t.Errorf("feeds that have ended still hold memory: %v", err)
 		}
 	})
+}
+
+type countedPull struct {
+	api.Feed_PullClient
+	changes *atomic.Int64
+}
+
+func (p countedPull) Recv() (*api.PullResponse, error) {
+	resp, err := p.Feed_PullClient.Recv()
+	p.changes.Add(int64(len(resp.GetChanges())))
+	return resp, err
 }
 
 // offeringPull offers one large change, and sends it slowly once it is asked for, unless it has hung.

@@ -4,17 +4,25 @@ import (
 	"context"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 )
 
-// A response is late if it comes at less than promptLink, in bytes a second, or takes longer than silence.
-const promptLink = 1_000_000
+const (
+	// A response is late if it takes longer than farRoundTrip and its time at promptLink, in bytes a second, or than silence.
+	promptLink, farRoundTrip = 1_000_000, 150 * time.Millisecond
+	// turnBytes is a feed's part of the room for gathering, when its node has as many feeds as it may.
+	turnBytes = 512 << 10
+)
 
 // ReserveFunc waits for room for a response of the given size. The caller calls release once.
 type ReserveFunc func(ctx context.Context, bytes int) (release func(), _ error)
 
-// turns makes the calls of one feed reserve room one at a time. A feed delivers one response at a
-// time, so room for more would only be kept from other feeds.
-type turns chan struct{}
+// turns lets the calls of one feed reserve turnBytes of room between them, or room for one larger response.
+// A feed delivers one response at a time, so more would only be kept from other feeds.
+type turns struct{ bytes *semaphore.Weighted }
+
+func newTurns() turns { return turns{semaphore.NewWeighted(turnBytes)} }
 
 // reservation is the room for one response.
 type reservation struct {
@@ -27,18 +35,17 @@ var noReservation = reservation{func() {}, func() {}}
 // reserve waits for a turn with no limit, since the consumer sets the pace. A call whose response
 // is late keeps its room and loses its turn, so a source that is slow or hangs holds up no other for long.
 func (t turns) reserve(ctx context.Context, room ReserveFunc, bytes int) (reservation, error) {
-	select {
-	case t <- struct{}{}:
-	case <-ctx.Done():
-		return noReservation, ctx.Err()
+	turn := int64(min(bytes, turnBytes))
+	if err := t.bytes.Acquire(ctx, turn); err != nil {
+		return noReservation, err
 	}
-	passOn := sync.OnceFunc(func() { <-t })
+	passOn := sync.OnceFunc(func() { t.bytes.Release(turn) })
 	release, err := room(ctx, bytes)
 	if err != nil {
 		passOn()
 		return noReservation, err
 	}
-	late := time.AfterFunc(min(time.Duration(bytes)*time.Second/promptLink, silence), passOn)
+	late := time.AfterFunc(min(farRoundTrip+time.Duration(bytes)*time.Second/promptLink, silence), passOn)
 	return reservation{
 		arrived: func() { late.Stop() },
 		release: func() {
