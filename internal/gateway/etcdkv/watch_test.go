@@ -3,6 +3,7 @@ package etcdkv
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -303,9 +304,13 @@ func TestAResumedWatchOfARangeThatIsDownDelaysNoOther(t *testing.T) {
 		if synctest.Wait(); call.ended != nil || len(call.responses) != 2 {
 			t.Fatalf("the stream gave %v, and ended with %v", call.responses, call.ended)
 		}
-		if wait := timed.sentAt.Sub(began); wait > time.Second/2 {
-			t.Errorf("the watch of a sound range waited %v", wait)
+		var bug error
+		if wait := timed.sentAt.Sub(began); wait > 0 {
+			if bug = fmt.Errorf("the watch of a sound range waited %v", wait); wait > time.Second/2 {
+				t.Error(bug)
+			}
 		}
+		known.Failure(t, "resumed-watch-delays-the-next", bug)
 	})
 }
 

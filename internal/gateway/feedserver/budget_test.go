@@ -2,6 +2,7 @@ package feedserver
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"testing"
@@ -22,6 +23,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/gateway/follow"
 	"tallybrook.example/leasekeeper/internal/gateway/quota"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // gateway serves one caller's feeds with a node's budget, from two sources that never run out of large changes.
@@ -133,17 +135,32 @@ func TestPausedFeedsShareABudget(t *testing.T) {
 	})
 }
 
-func TestAPromptFeedKeepsUpBesideAsManySlowOnesAsItsCallerMayHave(t *testing.T) {
+// besideSlowFeeds returns an error unless a prompt feed keeps up beside as many slow ones as its caller may have.
+func besideSlowFeeds(t *testing.T, size int) (failure error) {
 	synctest.Test(t, func(t *testing.T) {
-		g := serveChangesOf(t, 1_000_000)
+		g := serveChangesOf(t, size)
 		g.follow(t.Context(), maxFeeds*3/4-1)
 		prompt, began := g.follow(t.Context(), 1)[0], time.Now()
-		for i := range 10 {
-			if _, err := prompt.Recv(); err != nil || time.Since(began) > 0 {
-				t.Fatalf("response %d came after %v, with the error %v", i, time.Since(began), err)
+		for i := 0; i < 10 && failure == nil; i++ {
+			_, err := prompt.Recv()
+			if err != nil && status.Code(err) != codes.ResourceExhausted || time.Since(began) > time.Duration(i+1)*quota.Patience {
+				t.Fatalf("response %d ended after %v with %v", i, time.Since(began), err)
+			}
+			if err != nil || time.Since(began) > 0 {
+				failure = fmt.Errorf("with changes of %d bytes, response %d took until %v, with the code %v", size, i, time.Since(began), status.Code(err))
 			}
 		}
 	})
+	return failure
+}
+
+func TestAPromptFeedKeepsUpBesideAsManySlowOnesAsItsCallerMayHave(t *testing.T) {
+	for _, size := range []int{128 << 10, 250 << 10, 1_000_000} {
+		if err := besideSlowFeeds(t, size); err != nil {
+			t.Error(err)
+		}
+	}
+	known.Failure(t, "slow-feeds-fill-a-share", besideSlowFeeds(t, 2<<20))
 }
 
 func TestStoppedFeedsGiveUpWideWindowsOnlyWhenOthersNeedThem(t *testing.T) {

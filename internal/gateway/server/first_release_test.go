@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"testing"
 
@@ -13,6 +14,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/gateway/server"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // unnamed is protobuf's codec under the plain content type, as a generated stub sends it.
@@ -87,5 +89,24 @@ func TestThePostOfTheFirstLedgerIsRefusedHoweverItGotIn(t *testing.T) {
 		if got := frame.Responses[0].Error; (got != nil) != (renamed == "") || got != nil && !strings.Contains(got.Message, "rebuild") {
 			t.Errorf("with %q renamed, got %v", renamed, got)
 		}
+	}
+}
+
+// The client of 0.2 sends the same lookup when it loads routes, and needs the answer.
+func TestTheFirstReleaseCannotDialANodeWithNoRoutesByItsClustersID(t *testing.T) {
+	locate := func(_ context.Context, req *api.LocateRequest) (*api.LocateResponse, error) {
+		if req.Cached {
+			return new(api.LocateResponse), nil
+		}
+		return &api.LocateResponse{Ranges: []*api.LocatedRange{{}}}, nil
+	}
+	kv := serve(t, server.Config{Cluster: "ours", Store: &store{submit: succeed}, Locate: locate})
+	var bug error
+	if page, err := kv.Locate(rpc.ForCluster(t.Context(), "ours"), &api.LocateRequest{Limit: 512}); err == nil && len(page.Ranges) > 0 {
+		bug = errors.New("the lookup with which 0.1 dials was answered in full")
+	}
+	known.Failure(t, "first-client-dials", bug)
+	if _, err := kv.Locate(rpc.ForCluster(t.Context(), ""), &api.LocateRequest{Limit: 512}); err == nil {
+		t.Error("it could dial without the cluster's ID")
 	}
 }
