@@ -29,6 +29,9 @@ func TestADeleteThatMeetsItsDeadlineLosesNoValue(t *testing.T) {
 			return api.Code_CODE_UNAVAILABLE
 		}
 		resp, err := s.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: first, RangeEnd: noEnd, PrevKv: true})
+		if err == nil && len(c.records) > 0 {
+			t.Errorf("the delete succeeded, and left %d keys", len(c.records))
+		}
 		var bug error
 		if lost := 3 - len(c.records) - len(resp.GetPrevKvs()); lost != 0 {
 			if bug = fmt.Errorf("%d values were deleted and not returned", lost); status.Code(err) != codes.DataLoss {
