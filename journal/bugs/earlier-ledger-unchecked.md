@@ -72,3 +72,6 @@ But the check fits beside the gateway's other refusals, and any batch without ex
 Such a program can now post nothing from the upgrade on, so it cannot go unnoticed until a recovery. Its reads are plain gets, which no node can tell from ours, so the guarantees still assume that none is in use.
 
 `TestThePostOfTheFirstLedgerIsRefusedHoweverItGotIn` failed before.
+
+That test had replaced one of dialling, which is back under the mark `first-client-dials`. The client of 0.1 can still dial a node with no cached routes if it names its cluster.
+The client of 0.2 sends the same lookup with the same headers and needs the answer, as `TestOnlyTheGoClientOfTheFirstReleaseIsRefused` shows, so a node cannot refuse it.

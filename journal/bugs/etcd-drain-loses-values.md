@@ -60,4 +60,6 @@ Three ways to narrow it were dropped on paper:
 - Putting the values back would revive keys that another client has since been told are gone.
 - The details of an error travel in a trailer, which clients limit to as little as 8 KiB, and which none of etcd's reads.
 
+The first was then built, with the answer 200 ms before the deadline. It lost no value, but reported success with one of three keys left. No test noticed that, so the marked one now fails for it, and the change was taken out.
+
 So it stays as `deadline-loses-deleted-values`, which `TestADeleteThatMeetsItsDeadlineLosesNoValue` shows.

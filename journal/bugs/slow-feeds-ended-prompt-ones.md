@@ -55,7 +55,22 @@ A call now loses its turn once its response is later than it would be at 1 MB/s,
 
 A fixed 100 ms was tried first. With 150 slow feeds of 1 MB changes it raised the node's peak from 706 to 850 MiB, and 32 feeds were cut off in one of two runs, against one in a run without it. So large responses keep their second.
 
-**What is left.** A source that sends just over 1 MB/s, or whose responses are large and take about a second, still holds the turn for most of the time. That was not measured.
+## A source just over that speed kept it too
+
+A reading of that change, by a model, suspected two gaps, and an independent test of the clients showed the first on five nodes. With one link at 1.5 MB/s, another region's changes were 11 s late after 20 s.
+The second was that the deadline left out the round trip. A small response from afar was then always late, so a paused feed could take room for each of its sources.
+
+A turn is now 512 KiB, which a feed's calls share. That is the room for gathering divided by the feeds that a node may have, so slow feeds cannot fill it with small responses. The deadline has 150 ms more for the round trip.
+In one run of the same case the changes were then 10 ms late. `TestASourceOnASlowLinkLeavesTheOthersMostOfTheirTime` got 77 changes of 1,000 before, and `TestAPausedFeedOfManyDistantSourcesHoldsLittleRoom` found room held for 90 responses.
+
+**Cost.** A slow feed can hold up to 512 KiB of small responses, where it held one. A source that is slower than 1 MB/s keeps its part of the turn for 150 ms longer.
+
+**Open,** as `slow-link-delays-large-changes`. Two responses of over 256 KiB do not fit in one turn. With values of 600 kB the same case was still 12 s late.
+We built a pool of 32 MiB from which a call could borrow a second turn. Slow feeds borrowed it first and each held two responses, so `TestAPromptFeedKeepsUpBesideAsManySlowOnesAsItsCallerMayHave` ended its prompt feed with changes of 1 MB. It was taken out.
+
+**Open,** as `slow-feeds-fill-a-share`. That mark had been removed when its test was changed to use only sizes that fit. With changes of 2 MiB, 191 slow feeds still end a prompt one, for the reason given above.
+
+`TestPausedFeedsShareABudget` had also gone from a limit of 256 MiB to 288 MiB. It now runs through gRPC with a node's own budget, and 288 MiB is a caller's share of two stages. The earlier test of one stage is back with its own limit, as `TestPausedFeedsTakeNoMoreThanTheRoomThatTheyAreGiven`.
 
 ## Mistakes in the fix
 

@@ -39,6 +39,7 @@ Their tests are `TestATxnThatChangesNothingHasARevisionThatSkipsNoEventOfACompar
 
 The first wait was 2 s, and is now 0.5 s, which allows for a lookup, a redirect and a read across 150 ms. It cannot go, since etcd's answer has the present revision and Go's client asks for nothing more until it has that answer.
 The price is that a range which takes 0.5 to 2 s gives its watch the earlier header. No event depends on that. The tests are `TestAResumedWatchOfARangeThatIsDownDelaysNoOther` and `TestAResumedWatchOfAFarRangeGetsThePresentRevision`.
+The mark `resumed-watch-delays-the-next` was removed with that change, though the delay had only shrunk. It is back, and its test fails for a delay of over 0.5 s.
 
 ## What is open
 
@@ -62,3 +63,15 @@ when another part of the program resumes from the same header. Sending the keys'
 Taking the earlier fix out would bring back watches that skip events with no error, which is worse.
 
 For `quiet-watch-is-compacted`, answering a new watch with the next revision would make Go's client resume rightly. But a program that resumes after the header, as etcd's documents say, would skip an event.
+
+## Three attempts in code
+
+Each of these made the marked test of `watch-from-a-wide-list` pass, and was taken out for giving a wrong answer.
+
+| Attempt | What went wrong |
+|---|---|
+| Start from the oldest change that is kept | A watch whose event had left the history got neither that event nor an error, in `TestAWatchFindsAnyRevisionThatIsKept` |
+| Take a read as proof that a missing key has had no event | The same. A key that was deleted reads like one that never existed |
+| Give a list the revision of its busiest range | The header was 12 while the idle range was at 2, so a watch there would skip ten revisions. `TestAListAcrossRangesHasARevisionThatSkipsNoEvent` failed |
+
+A proof that no watched key has changed needs a record of deletes that outlasts the history, and the store keeps none. `quiet-watch-is-compacted` lacks the same record.

@@ -42,6 +42,8 @@ A caller can delete any number of distinct spans, and a log of bounded size can 
 | Keep the deletes that removed most keys | The record is written before the delete runs, and the caller can write keys to delete |
 | Give each summary the bounds of its spans | One delete at each end of the caller's rights makes that say nothing |
 
+One more rule was built, which keeps a caller's shortest records first, so that padding gains nothing. The marked test passed. But once all its deletes had the same length the middle one was again only a count, so the rule was taken out.
+
 The summary does name the caller, and a caller can delete only within its rights.
 
 ## Tests

@@ -22,6 +22,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/routes"
 	"tallybrook.example/leasekeeper/internal/gateway/quota"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 const holder = 1
@@ -229,28 +230,40 @@ func (p *slowPull) Recv() (*api.PullResponse, error) {
 	return p.largePull.Recv()
 }
 
+// besideASlowLink returns an error unless a fast source keeps half its pace beside one whose responses take the given time.
+func besideASlowLink(t *testing.T, size int, slow time.Duration) (failure error) {
+	synctest.Test(t, func(t *testing.T) {
+		const fast, lasts = 5 * time.Millisecond, 5 * time.Second
+		cluster := largeChanges(size, quota.New(1<<30, "memory"))
+		cluster.Pull = func(ctx context.Context, node ranges.NodeID, _ string) (api.Feed_PullClient, error) {
+			takes := map[ranges.NodeID]time.Duration{1: slow, 2: fast}[node]
+			return &slowPull{largePull{done: ctx.Done(), value: make([]byte, size)}, takes}, nil
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), lasts)
+		defer cancel()
+		got := 0
+		err := Run(ctx, cluster, new(api.FeedRequest), func(resp *api.FeedResponse) error {
+			got += len(resp.Changes)
+			return nil
+		})
+		if inTurn := 2 * int(lasts/(slow+fast)); got < inTurn {
+			t.Errorf("the feed got %d changes, where taking turns gives %d, and then: %v", got, inTurn, err)
+		}
+		if alone := int(lasts / fast); got < alone/2 {
+			failure = fmt.Errorf("beside responses of %d bytes that take %v, the feed got %d changes, where the fast source alone gives %d", size, slow, got, alone)
+		}
+	})
+	return failure
+}
+
 func TestASourceOnASlowLinkLeavesTheOthersMostOfTheirTime(t *testing.T) {
 	// The second is just faster than promptLink.
 	for _, slow := range []time.Duration{450 * time.Millisecond, 125 * time.Millisecond} {
-		synctest.Test(t, func(t *testing.T) {
-			const fast, lasts = 5 * time.Millisecond, 5 * time.Second
-			cluster := largeChanges(128<<10, quota.New(1<<30, "memory"))
-			cluster.Pull = func(ctx context.Context, node ranges.NodeID, _ string) (api.Feed_PullClient, error) {
-				takes := map[ranges.NodeID]time.Duration{1: slow, 2: fast}[node]
-				return &slowPull{largePull{done: ctx.Done(), value: make([]byte, 128<<10)}, takes}, nil
-			}
-			ctx, cancel := context.WithTimeout(t.Context(), lasts)
-			defer cancel()
-			got := 0
-			err := Run(ctx, cluster, new(api.FeedRequest), func(resp *api.FeedResponse) error {
-				got += len(resp.Changes)
-				return nil
-			})
-			if alone := int(lasts / fast); got < alone/2 {
-				t.Errorf("beside responses that take %v the feed got %d changes, where the fast source alone gives %d, and then: %v", slow, got, alone, err)
-			}
-		})
+		if err := besideASlowLink(t, 128<<10, slow); err != nil {
+			t.Error(err)
+		}
 	}
+	known.Failure(t, "slow-link-delays-large-changes", besideASlowLink(t, 600_000, 400*time.Millisecond))
 }
 
 func TestAPausedFeedOfManyDistantSourcesHoldsLittleRoom(t *testing.T) {
