@@ -143,7 +143,8 @@ func besideSlowFeeds(t *testing.T, size int) (failure error) {
 		prompt, began := g.follow(t.Context(), 1)[0], time.Now()
 		for i := 0; i < 10 && failure == nil; i++ {
 			_, err := prompt.Recv()
-			if err != nil && status.Code(err) != codes.ResourceExhausted || time.Since(began) > time.Duration(i+1)*quota.Patience {
+			// A response can wait for room twice, to be gathered and to be sent.
+			if err != nil && status.Code(err) != codes.ResourceExhausted || time.Since(began) > time.Duration(i+1)*2*quota.Patience {
 				t.Fatalf("response %d ended after %v with %v", i, time.Since(began), err)
 			}
 			if err != nil || time.Since(began) > 0 {
