@@ -270,9 +270,9 @@ func TestAPausedFeedOfManyDistantSourcesHoldsLittleRoom(t *testing.T) {
 	for _, size := range []int{AnnouncedBytes + 1, 128 << 10, 300 << 10, 800 << 10} {
 		synctest.Test(t, func(t *testing.T) {
 			var held atomic.Int64
-			room := func(_ context.Context, bytes int) (func(), error) {
+			room := func(ctx context.Context, bytes int) (func(), error) {
 				held.Add(int64(bytes))
-				return func() {}, nil
+				return func() {}, ctx.Err()
 			}
 			feed := newTurns()
 			for range 90 {
