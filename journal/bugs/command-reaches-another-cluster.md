@@ -40,6 +40,8 @@ A node of 0.3 lists no addresses, and is believed as before. A list that has pas
 
 An independent test of that change, by a model, found two lists that were refused. An address with no host, such as `:7000`, was not resolved, and now is. The address that a node has moved from is recorded nowhere, so it still counts against the cluster. The manual had said otherwise.
 
+The health check first sent a header for each address. A reader, a model, noted that 90 of them come close to the number that some proxies allow, so they now share one (`TestAllAddressesTakeOneHeader`). No proxy was seen to refuse them.
+
 ## Still open: `old-address-counts-against`
 
 To a command, a moved node's old address looks exactly like the address of another cluster's node that is down. So no change to the command alone can accept the first and refuse the second.

@@ -52,16 +52,18 @@ func AskAddresses(ctx context.Context) context.Context {
 	return metadata.AppendToOutgoingContext(ctx, addressesKey, "all")
 }
 
-// NameAddresses puts them in the header of the answer to an incoming call, if it has asked.
+// NameAddresses puts them in the header of the answer to an incoming call, if it has asked. They take one field, since proxies allow few.
 func NameAddresses(ctx context.Context, addrs func() []string) error {
 	if len(metadata.ValueFromIncomingContext(ctx, addressesKey)) == 0 {
 		return nil
 	}
-	return grpc.SetHeader(ctx, metadata.MD{addressesKey: addrs()})
+	return grpc.SetHeader(ctx, metadata.Pairs(addressesKey, strings.Join(addrs(), " ")))
 }
 
 // NamedAddresses returns those in an answer's header. A node of release 0.3 names none.
-func NamedAddresses(header metadata.MD) []string { return header.Get(addressesKey) }
+func NamedAddresses(header metadata.MD) []string {
+	return strings.Fields(strings.Join(header.Get(addressesKey), " "))
+}
 
 // AtLimit refuses a call because the node has limit of something already.
 func AtLimit(limit int, things string) error {
