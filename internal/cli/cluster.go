@@ -153,8 +153,8 @@ func (c *cluster) awaitNode(ctx context.Context, pool *rpc.Pool, addrs []string)
 	}
 }
 
-// bestNode returns the first node to answer that it is serving. Failing that it
-// returns the first to answer at all, which init needs, or else a refusal of the certificate, or the last failure.
+// bestNode returns the first node to answer that it is serving. Failing that it returns the first that has its
+// place in a cluster, then the first to answer at all, which init needs, or else a refusal of the certificate, or the last failure.
 //
 // Addresses change hands, so nodes that are not of the given cluster count as failures.
 // If none is given, it hears the other addresses out, and fails if they disagree or if the cluster lacks most of them.
@@ -189,7 +189,8 @@ func hearOut(ctx context.Context, pool *rpc.Pool, addrs []string, cluster string
 				}
 			}
 			saysLess := next.err != nil && best.err != nil && follow.CertificateRefused(best.err)
-			if patience == nil && !saysLess || next.serving && !best.serving {
+			knowsMore := next.err == nil && next.cluster != "" && best.cluster == "" && !best.serving
+			if patience == nil && !saysLess || knowsMore || next.serving && !best.serving {
 				best = next
 			}
 			if best.serving && cluster != "" {

@@ -80,6 +80,8 @@ before the cluster is created, run them all with --check first.
 		settleUndecided(cmd, source, false)
 		if source.LostRevocations && !*partial {
 			return fmt.Errorf("%w\nNothing was changed", backup.ErrLostRevocations)
+		} else if source.LostRevocations {
+			fmt.Fprintln(cmd.ErrOrStderr(), "This backup has lost its latest list of revoked certificates. Revoke them again in the restored cluster.")
 		}
 		if *check {
 			result := newRestoreResult(source, source.Cluster, began)

@@ -21,3 +21,5 @@ A later independent test, by a model, found two more.
 **Limit.** A list that was saved after the last segment can be lost unnoticed, as the last segments themselves can.
 
 **Tests.** `TestTheLossOfTheLastListOfRevocationsShows` and `TestARepeatedRestoreRevokesWhatTheClusterLacks`.
+
+An independent test, by a model, later saw that `restore --partial` did not mention a lost list, so an operator who gave that flag for missing keys was never told. It now says so. That line has no test of its own.
