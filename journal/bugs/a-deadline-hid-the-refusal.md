@@ -11,3 +11,5 @@ Two checks of `get` had the same race, in that test and in `TestMachinesShareABa
 **Fix.** `expectRefusal` runs such a command again if it failed with "no answer yet". It still requires exit code 1 and the reason, a success still fails it, and the restored keys are still compared.
 
 **What was not changed.** The message could name the last refusal as well, which would tell an operator more. The exit code of a write would have to stay 4.
+
+**Test.** It then passed 20 runs of 20 under the race detector, on two cores.

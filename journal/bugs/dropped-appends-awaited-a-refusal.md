@@ -13,3 +13,5 @@ entries to be read back from the disk, for a peer that is still silent.
 **Result.** That failure went from 7 of 160 seeds to none. The script still fails in 2 of those 160, as it did before, now both times because a lease changes hands.
 
 **Test.** `TestAPingAfterADroppedAppendNeedsNoRefusal`.
+
+[Seeds 1 to 320 later passed](failures-that-were-never-traced.md).
