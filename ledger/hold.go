@@ -96,6 +96,8 @@ func (l *Ledger) repeatHold(ctx context.Context, m Merchant, h Hold, kv *client.
 		return HoldReceipt{}, record.refusal.err()
 	case record.content == holdDigest(0, HoldCaptured):
 		return HoldReceipt{State: HoldCaptured, Repeat: true}, nil // A recovery lost the hold, and its capture was repeated first.
+	case record.content == holdDigest(0, HoldVoided), record.content == holdDigest(0, HoldExpired):
+		// A restore of part of the account lost the first answer, and left the end.
 	case record.content != holdDigest(h.Amount, HoldOpen):
 		return HoldReceipt{}, fmt.Errorf("an earlier hold has another amount: %w", ErrConflict)
 	}

@@ -84,7 +84,7 @@ func (l *Ledger) traceHold(ctx context.Context, g *leg) (bool, error) {
 		if _, err := l.history(g.m).recordOfID(ctx, g.ID); !errors.Is(err, ErrNotFound) {
 			return false, err // A copy of this capture has ended it.
 		}
-		return false, g.lost(fmt.Sprintf("has since paid another capture from hold %q", id))
+		return false, g.lost(fmt.Sprintf("hold %q is on record as captured. It has since paid another capture, or a restore of part of the account left only that record of this one", id))
 	case !errors.Is(err, ErrNoHold):
 		g.trace = tracedToItsEnd
 		return err == nil, err

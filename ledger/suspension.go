@@ -2,10 +2,16 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
 
 	"tallybrook.example/leasekeeper/client"
 )
@@ -79,6 +85,40 @@ func (l *Ledger) suspendHead(ctx context.Context, m Merchant, fields int) error 
 	return err
 }
 
+// Suspended returns the suspended accounts that have keys in span, in order. It leaves out any whose head is lost.
+func (l *Ledger) Suspended(ctx context.Context, span client.Span) ([]Merchant, error) {
+	var mu sync.Mutex
+	var suspended []Merchant
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(accountsAtOnce)
+	read := func(m Merchant) error {
+		found, err := l.get(ctx, m.keys().of(headKey))
+		if errors.Is(err, client.ErrKeysLost) {
+			return nil
+		} else if err == nil && len(found.Ops[0].Kvs) > 0 && bytes.HasPrefix(found.Ops[0].Kvs[0].Value, []byte(suspendedTag)) {
+			mu.Lock()
+			defer mu.Unlock()
+			suspended = append(suspended, m)
+		}
+		return err
+	}
+	// The span may have none of the keys by which a listing knows an account.
+	for _, edge := range []string{span.Start, span.End} {
+		if m, _, found := OwnerOfGroup(edge); found && edge != m.keys().of("}") {
+			reads.Go(func() error { return read(m) })
+		}
+	}
+	for m, err := range l.merchantsIn(ctx, "", span) {
+		if err != nil {
+			return nil, cmp.Or(reads.Wait(), err)
+		}
+		reads.Go(func() error { return read(m) })
+	}
+	err := reads.Wait()
+	slices.SortFunc(suspended, func(a, b Merchant) int { return strings.Compare(a.String(), b.String()) })
+	return slices.Compact(suspended), err
+}
+
 // readUnlessSuspended is for a call that may go on to end a hold, which does not use the head. A hold of a
 // suspended account may have come back from a backup, and ending it again would write over its true end.
 func (l *Ledger) readUnlessSuspended(ctx context.Context, m Merchant, ops ...client.Op) ([]*client.OpResult, error) {
@@ -123,7 +163,18 @@ func (l *Ledger) liftSuspension(ctx context.Context, m Merchant) error {
 	default:
 		lift.Then = []client.Op{client.Put(key, head)}
 	}
-	failure := New(withHead{l.kv, key, head}).mendAndCheck(ctx, m, h, lift.If[0])
+	lifted := New(withHead{l.kv, key, head})
+	failure := lifted.mendAndCheck(ctx, m, h, lift.If[0])
+	advice := fmt.Sprintf("A repeat could apply twice, or get the receipt of a lost entry. To take posts all the same, set %s to '%s'", key, head)
+	if failure == nil && !h.closed() {
+		failure = lifted.checkNoHoldIsLost(ctx, m)
+		advice = fmt.Sprintf("All else adds up. To free the money of every such hold, set %s to '%s'. "+
+			"A void or a capture then finds them declined, and a repeat fails, so place any that should be open under a new ID", key, head)
+	} else if h.holding {
+		// With a head, its holds could pay twice or reserve the wrong amount, and no repeat would put that right.
+		advice = "Unless that can be put right, leave the account suspended, since its holds are in doubt. " +
+			"Open a new account in its place, with the balance and the open holds that your own records show"
+	}
 	if failure != nil {
 		lift.Then = []client.Op{client.Get(key)}
 	}
@@ -132,8 +183,7 @@ func (l *Ledger) liftSuspension(ctx context.Context, m Merchant) error {
 		return err
 	}
 	if damage, is := errors.AsType[*DamageError](failure); is {
-		return m.damaged("a part of its keys was restored or released, and %s. A repeat could apply twice, or get the receipt of a lost entry. "+
-			"To take posts all the same, set %s to '%s'", damage.Problem, key, head)
+		return m.damaged("a part of its keys was restored or released, and %s. %s", damage.Problem, advice)
 	}
 	return failure
 }
@@ -145,13 +195,13 @@ func (l *Ledger) mendAndCheck(ctx context.Context, m Merchant, h head, stillSusp
 			return err
 		}
 	}
-	if _, err := l.audit(ctx, m, func(Entry) {}, l.checkIDs); err != nil {
-		return err
-	}
 	if !h.closed() {
-		if err := l.checkNoHoldIsLost(ctx, m); err != nil {
+		if err := l.answerEndedHolds(ctx, m, stillSuspended); err != nil {
 			return err
 		}
+	}
+	if _, err := l.audit(ctx, m, func(Entry) {}, l.checkIDs); err != nil {
+		return err
 	}
 	return l.mendToday(ctx, m, stillSuspended)
 }

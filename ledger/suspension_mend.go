@@ -55,9 +55,17 @@ func (l *Ledger) mendHolds(ctx context.Context, m Merchant, balance int64, still
 	if err := l.reviveHolds(ctx, m); err != nil {
 		return err
 	}
-	before, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{k.funds(fundsWrittenField).Add(0), client.Get(key)}})
+	before, err := l.get(ctx, key)
 	if err != nil {
 		return err
+	}
+	var counted funds
+	var written, revision int64
+	if _, err := m.parseNumbers(before.Ops[0], &counted.available, &counted.held, &counted.openHolds, &written); err != nil {
+		return err
+	}
+	for _, kv := range before.Ops[0].Kvs {
+		revision = kv.ModRevision
 	}
 	var open []storedHold
 	var held int64
@@ -71,16 +79,24 @@ func (l *Ledger) mendHolds(ctx context.Context, m Merchant, balance int64, still
 			open, held = append(open, h), held+h.amount
 		}
 	}
+	// Funds that have survived may be the only trace of a hold, so they are kept until the operator gives it up.
+	if counted.held > held && counted.available+counted.held == balance {
+		if outdated, err := l.holdEndedAfter(ctx, m, revision); err != nil {
+			return err
+		} else if !outdated {
+			return m.damaged("holds of %d in all are missing: to give them up, delete %s, reconcile, and repeat the latest calls", counted.held-held, key)
+		}
+	}
 	switch result, err := l.kv.Do(ctx, client.Batch{
-		If:   []client.Condition{client.ModRevision(key, client.Equal, before.Ops[1].Kvs[0].ModRevision), stillSuspended},
-		Then: []client.Op{client.Put(key, fmt.Appendf(nil, "%d %d %d %d", balance-held, held, len(open), before.Ops[0].Number))},
+		If:   []client.Condition{client.ModRevision(key, client.Equal, revision), stillSuspended},
+		Then: []client.Op{client.Put(key, fmt.Appendf(nil, "%d %d %d %d", balance-held, held, len(open), written))},
 	}); {
 	case err != nil:
 		return err
 	case !result.Succeeded:
 		return fmt.Errorf("%w: the funds of %s changed while its holds were added up", client.ErrUnavailable, m.Name())
 	}
-	var mends errgroup.Group // One failure stops no other, since an operator may let posts go on all the same.
+	var mends errgroup.Group
 	mends.SetLimit(purgeWrites)
 	for _, h := range open {
 		mends.Go(func() error { return l.mendHold(ctx, m, h) })
@@ -88,20 +104,55 @@ func (l *Ledger) mendHolds(ctx context.Context, m Merchant, balance int64, still
 	return mends.Wait()
 }
 
-// checkNoHoldIsLost checks that each hold with a first answer is open, has ended or was declined.
-func (l *Ledger) checkNoHoldIsLost(ctx context.Context, m Merchant) error {
-	k := m.keys()
-	checks, ctx := errgroup.WithContext(ctx)
-	checks.SetLimit(purgeWrites)
-	for _, place := range []string{liveIDs + holdAnswerID(""), archiveIDs + holdAnswerID("")} {
-		for kv, err := range l.kv.All(ctx, client.Prefix(k.of(place)), client.ScanOptions{KeysOnly: true}) {
-			if err != nil {
-				return cmp.Or(checks.Wait(), err)
-			}
-			checks.Go(func() error { return l.checkNotLost(ctx, m, k.nameIn(place, kv.Key)) })
+// holdEndedAfter reports whether m's group has an end of a hold that is later than a revision. Restored keys keep theirs.
+func (l *Ledger) holdEndedAfter(ctx context.Context, m Merchant, revision int64) (bool, error) {
+	for kv, err := range l.kv.All(ctx, client.Prefix(m.keys().of(liveIDs+holdEndID(""))), client.ScanOptions{}) {
+		if err != nil || kv.ModRevision > revision {
+			return err == nil, err
 		}
 	}
-	return checks.Wait()
+	return false, nil
+}
+
+// eachHoldNoted visits, several at once, the ID of each hold that has a note of the given kind.
+func (l *Ledger) eachHoldNoted(ctx context.Context, m Merchant, noteID func(string) string, visit func(ctx context.Context, id string) error) error {
+	k := m.keys()
+	visits, ctx := errgroup.WithContext(ctx)
+	visits.SetLimit(purgeWrites)
+	for _, place := range []string{liveIDs + noteID(""), archiveIDs + noteID("")} {
+		for kv, err := range l.kv.All(ctx, client.Prefix(k.of(place)), client.ScanOptions{KeysOnly: true}) {
+			if err != nil {
+				return cmp.Or(visits.Wait(), err)
+			}
+			visits.Go(func() error { return visit(ctx, k.nameIn(place, kv.Key)) })
+		}
+	}
+	return visits.Wait()
+}
+
+// answerEndedHolds gives a first answer to each hold that has only its end, since a repeat would open it again.
+// The amount is not known, so that answer just says how the hold ended.
+func (l *Ledger) answerEndedHolds(ctx context.Context, m Merchant, stillSuspended client.Condition) error {
+	return l.eachHoldNoted(ctx, m, holdEndID, func(ctx context.Context, id string) error {
+		if _, err := l.history(m).recordOfID(ctx, holdAnswerID(id)); !errors.Is(err, ErrNotFound) {
+			return err
+		}
+		state, err := l.endOfHold(ctx, m, id)
+		if errors.Is(err, ErrNoHold) {
+			return nil // The end is of a lost history.
+		} else if err != nil {
+			return err
+		}
+		// As in mendHold, the count of declines is left as it is.
+		answer := client.Put(m.keys().id(liveIDs, holdAnswerID(id)), declined.record(holdDigest(0, state)))
+		_, err = l.kv.Do(ctx, client.Batch{If: []client.Condition{stillSuspended}, Then: []client.Op{answer}})
+		return err
+	})
+}
+
+// checkNoHoldIsLost checks that each hold with a first answer is open, has ended or was declined.
+func (l *Ledger) checkNoHoldIsLost(ctx context.Context, m Merchant) error {
+	return l.eachHoldNoted(ctx, m, holdAnswerID, func(ctx context.Context, id string) error { return l.checkNotLost(ctx, m, id) })
 }
 
 func (l *Ledger) checkNotLost(ctx context.Context, m Merchant, id string) error {
@@ -114,7 +165,7 @@ func (l *Ledger) checkNotLost(ctx context.Context, m Merchant, id string) error 
 	if noted, err := readNote(ctx, l, m, holdDeclineID(id), holdDeclined); err != nil || noted != "" {
 		return err
 	}
-	return m.damaged("hold %q is lost, unless release 0.3 declined it. Once posts go on, repeat the holds, and place any that fails as damaged under a new ID", id)
+	return m.damaged("hold %q is lost, unless release 0.3 declined it", id)
 }
 
 // reviveHolds puts back the key of each hold that has only its due key.

@@ -13,6 +13,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // takeBack runs later, suspends m, and puts its keys with the given prefixes back as they were before.
@@ -33,6 +34,12 @@ func takeBack(t *testing.T, l *Ledger, m Merchant, prefixes []string, later func
 		saved[k.of(headKey)] = string(SuspendedHead([]byte(head)))
 	}
 	putKeys(t, l.kv, saved)
+	// A real restore keeps revisions, so the ends of holds that have survived are later than funds that have not.
+	for kv, err := range l.kv.All(ctx, client.Prefix(k.of(liveIDs+holdEndID(""))), client.ScanOptions{}) {
+		if check(t, err); slices.Contains(prefixes, fundsKey) {
+			check(t, l.kv.Put(ctx, string(kv.Key), kv.Value))
+		}
+	}
 }
 
 // mixedShop has nine posts, and the keys with the given prefixes as they were after four.
@@ -161,7 +168,10 @@ func TestHoldsSurviveWhicheverOfTheirOtherKeysGoBack(t *testing.T) {
 // wantSuspendedFor reconciles the buyer twice, and then follows the error's advice.
 func (s market) wantSuspendedFor(hold string) {
 	s.t.Helper()
-	var err error
+	_, err := s.ledger(nil).Reconcile(s.t.Context(), buyer)
+	if key := buyer.keys().of(fundsKey); err != nil && strings.Contains(err.Error(), "delete "+key) {
+		check(s.t, errorOf(s.kv.Do(s.t.Context(), client.Batch{Then: []client.Op{client.Delete(key)}})))
+	}
 	for range 2 {
 		if _, err = s.ledger(nil).Reconcile(s.t.Context(), buyer); !isDamage(err) || !strings.Contains(err.Error(), strconv.Quote(hold)) {
 			s.t.Fatalf("got %v", err)
@@ -381,4 +391,85 @@ func TestNoEntryIsDatedWithoutItsDaysMark(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestFundsThatAreTheOnlyTraceOfAHoldKeepItsAccountSuspended(t *testing.T) {
+	s, ctx, key := newMarket(t), t.Context(), buyer.keys().of(fundsKey)
+	l := s.ledger(nil)
+	check(t, errors.Join(errorOf(l.Hold(ctx, buyer, order("old", 50))), l.Void(ctx, buyer, "old")))
+	takeBack(t, l, buyer, []string{dueHolds, openHolds, liveIDs + holdAnswerID(""), refusedKey}, func() {
+		check(t, errorOf(l.Hold(ctx, buyer, order("a", 300))))
+	})
+	for range 2 {
+		if _, err := l.Reconcile(ctx, buyer); !isDamage(err) || !strings.Contains(err.Error(), "delete "+key) {
+			t.Fatalf("got %v", err)
+		}
+	}
+	check(t, errorOf(s.kv.Do(ctx, client.Batch{Then: []client.Op{client.Delete(key)}})))
+	check(t, errors.Join(errorOf(l.Reconcile(ctx, buyer)), errorOf(l.Hold(ctx, buyer, order("a", 300)))))
+	s.wantFunds(1000, 300)
+}
+
+func TestAHoldThatHasOnlyItsEndIsNotPlacedAgain(t *testing.T) {
+	for _, end := range []HoldState{HoldVoided, HoldCaptured, HoldExpired} {
+		s, ctx := newMarket(t), t.Context()
+		l := s.ledger(nil)
+		takeBack(t, l, buyer, []string{liveIDs + holdAnswerID(""), refusedKey}, func() {
+			switch check(t, errorOf(l.Hold(ctx, buyer, order("a", 300)))); end {
+			case HoldVoided:
+				check(t, l.Void(ctx, buyer, "a"))
+			case HoldCaptured:
+				check(t, errorOf(l.Capture(ctx, buyer, "a", payment("c", 200))))
+			default:
+				s.stopped.Add(int64(time.Hour))
+				s.wantFunds(1000, 0)
+			}
+		})
+		check(t, errorOf(l.Reconcile(ctx, buyer)))
+		if got, err := l.Hold(ctx, buyer, order("a", 300)); err != nil || !got.Repeat || got.State != end {
+			t.Errorf("a hold that was %s got %+v, %v", end, got, err)
+		}
+		wantError(t, errorOf(l.Capture(ctx, buyer, "a", payment("again", 200))), ErrHoldEnded)
+	}
+}
+
+func TestAnAccountWhoseHoldsAreInDoubtIsOfferedNoHead(t *testing.T) {
+	s, ctx := newMarket(t), t.Context()
+	l := s.ledger(nil)
+	check(t, errorOf(l.Hold(ctx, buyer, order("a", 300))))
+	takeBack(t, l, buyer, []string{liveEntries}, func() { check(t, errorOf(l.Capture(ctx, buyer, "a", payment("c", 200)))) })
+	if _, err := l.Reconcile(ctx, buyer); !isDamage(err) || strings.Contains(err.Error(), buyer.keys().of(headKey)) || !strings.Contains(err.Error(), "new account") {
+		t.Fatalf("got %v", err)
+	}
+	if err := errorOf(l.Capture(ctx, buyer, "a", payment("again", 200))); !isDamage(err) {
+		t.Errorf("another capture got %v", err)
+	}
+	_, bug := l.readHeads(ctx, "")
+	if bug != nil && !isDamage(bug) {
+		t.Fatal(bug)
+	}
+	known.Failure(t, "suspended-for-good", bug)
+}
+
+func TestACaptureThatHasLeftOnlyTheEndOfItsHoldIsPostedAgain(t *testing.T) {
+	s, ctx := newMarket(t), t.Context()
+	l := s.ledger(nil)
+	check(t, errorOf(l.Hold(ctx, buyer, order("a", 300))))
+	takeBack(t, l, buyer, []string{headKey, liveEntries, fundsKey, liveIDs + "c", refusedKey}, func() {
+		check(t, errorOf(l.Capture(ctx, buyer, "a", payment("c", 200))))
+	})
+	check(t, errorOf(l.Reconcile(ctx, buyer)))
+	_, bug := l.Capture(ctx, buyer, "a", payment("c", 200))
+	if bug != nil {
+		torn, err := l.TornTransfers(ctx)
+		if err != nil || len(torn) != 1 || !isDamage(bug) {
+			t.Fatalf("the repeat got %v, and the torn transfers are %v, %v", bug, torn, err)
+		}
+		check(t, errorOf(l.Post(ctx, buyer, Posting{ID: SettlingID + torn[0].Name, Amount: -200})))
+	}
+	if torn, err := l.TornTransfers(ctx); err != nil || len(torn) > 0 {
+		t.Errorf("the torn transfers are %v, %v", torn, err)
+	}
+	s.wantBalances(800, 170, 30)
+	known.Failure(t, "capture-outlived-by-its-note", bug)
 }

@@ -106,7 +106,7 @@ func (r reconcileResult) report(cmd *cobra.Command) error {
 		fmt.Fprintf(w, "accounts that add up: %d, entries: %d\n", r.Accounts, r.Entries)
 	})
 	if err == nil && len(r.Damaged) > 0 {
-		return exitError{namedError{fmt.Errorf("found damage in %s", count(len(r.Damaged), "account")), "damaged"}, exitNo}
+		return exitError{namedError{fmt.Errorf("found damage in %s. One that cannot be put right needs a new account in its place, with the balance and the open holds that your own records show", count(len(r.Damaged), "account")), "damaged"}, exitNo}
 	}
 	if err == nil && r.TornCount > 0 {
 		return exitError{namedError{fmt.Errorf("found %s with a lost leg: repeat each", count(r.TornCount, "transfer")), "damaged"}, exitNo}

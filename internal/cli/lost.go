@@ -40,14 +40,14 @@ func printLost(w io.Writer, lost []lostSpan) {
 	}
 }
 
-// findLost returns the lost keys that the command's span flags choose, in order.
-func findLost(cmd *cobra.Command, cluster *cluster) ([]lostSpan, error) {
+// findLost returns the lost keys that the command's span flags choose, in order, and the others that can be read.
+func findLost(cmd *cobra.Command, cluster *cluster) (_ []lostSpan, readable *keys.Set, _ error) {
 	if name := emptyBound(cmd); name != "" {
-		return nil, usagef(cmd, "--%s is empty: leave it out if you mean no bound", name)
+		return nil, nil, usagef(cmd, "--%s is empty: leave it out if you mean no bound", name)
 	}
 	span, err := parseSpan(cmd)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	var found lostListing
 	err = cluster.withAdmin(cmd.Context(), func(node api.AdminClient) (err error) {
@@ -55,16 +55,17 @@ func findLost(cmd *cobra.Command, cluster *cluster) ([]lostSpan, error) {
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
+	readable = keys.NewSet(span).Minus(keys.NewSet(spansOf(found.lost)...)).Minus(found.unheld).Minus(found.unlisted)
 	doubts := found.doubts()
 	if len(found.lost) == 0 {
-		return []lostSpan{}, errors.Join(doubts...)
+		return []lostSpan{}, readable, errors.Join(doubts...)
 	}
 	for _, doubt := range doubts {
 		cmd.PrintErrf("Note that %v.\n", doubt)
 	}
-	return found.lost, nil
+	return found.lost, readable, nil
 }
 
 func spansOf(lost []lostSpan) (spans []keys.Span) {
@@ -87,7 +88,7 @@ lacked. A request that depends on one of them fails, until it is restored or rel
 	cluster := addClusterFlags(cmd, certs.Admin)
 	addSpanFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		lost, err := findLost(cmd, cluster)
+		lost, _, err := findLost(cmd, cluster)
 		if err != nil {
 			return err
 		}
@@ -129,11 +130,11 @@ Without --confirm it only shows what it would release.`,
 		if err != nil {
 			return err
 		}
-		lost, err := findLost(cmd, flags.cluster)
+		lost, readable, err := findLost(cmd, flags.cluster)
 		if err != nil {
 			return err
 		}
-		var parted partedAccounts
+		parted := partedAccounts{cluster: flags.cluster}
 		if *confirm && len(lost) > 0 {
 			parted = accountsPartedBy(keys.NewSet(spansOf(lost)...), flags.cluster)
 			err := parted.suspend(cmd, func(heads [][]byte) error {
@@ -145,7 +146,7 @@ Without --confirm it only shows what it would release.`,
 				})
 			}
 			if err != nil {
-				return fmt.Errorf("%w\nSome of the keys may have been released: repeat the command%s", err, parted.afterRepeat())
+				return fmt.Errorf("%w\nSome of the keys may have been released: repeat the command", err)
 			}
 		}
 		err = printResult(cmd, struct {
@@ -160,7 +161,10 @@ Without --confirm it only shows what it would release.`,
 				fmt.Fprintln(w, "Nothing was changed. To let those keys read as absent, so that a ledger there shows a balance of 0, add: --confirm")
 			}
 		})
-		return errors.Join(err, parted.reconcile(cmd))
+		if !*confirm {
+			return err
+		}
+		return errors.Join(err, parted.reconcile(cmd, readable))
 	}
 	return cmd
 }
@@ -198,7 +202,7 @@ Without --confirm it only checks the backup, and shows what it would restore.`,
 		if err != nil {
 			return err
 		}
-		lost, err := findLost(cmd, flags.cluster)
+		lost, readable, err := findLost(cmd, flags.cluster)
 		if err != nil {
 			return err
 		}
@@ -219,7 +223,7 @@ Without --confirm it only checks the backup, and shows what it would restore.`,
 		known := source.Knows(left)
 		left = left.Minus(known)
 		result := refillResult{Restored: *confirm && known != nil, Backup: source.ID, Spans: append([]spanRow{}, newSpanRows(known.Spans()...)...), Left: newSpanRows(left.Spans()...)}
-		var parted partedAccounts
+		parted := partedAccounts{cluster: flags.cluster}
 		if result.Restored {
 			if *mixed {
 				parted = accountsPartedBy(known, flags.cluster)
@@ -234,10 +238,14 @@ Without --confirm it only checks the backup, and shows what it would restore.`,
 				result.Keys += int64(len(parted.lostHeads))
 			}
 			if err != nil {
-				return errors.Join(err, errors.New("the keys that have not been restored are still lost: repeat the command"+parted.afterRepeat()))
+				return errors.Join(err, errors.New("the keys that have not been restored are still lost: repeat the command"))
 			}
 		}
-		return errors.Join(printResult(cmd, result, func(w io.Writer) { result.print(w, source.Manifest) }), parted.reconcile(cmd))
+		err = printResult(cmd, result, func(w io.Writer) { result.print(w, source.Manifest) })
+		if !*confirm || !*mixed {
+			return err
+		}
+		return errors.Join(err, parted.reconcile(cmd, readable))
 	}
 	return cmd
 }

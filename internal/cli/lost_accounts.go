@@ -54,16 +54,28 @@ func (p partedAccounts) suspend(cmd *cobra.Command, store func(heads [][]byte) e
 	})
 }
 
-// afterRepeat ends the advice to repeat a command. That repeat knows nothing of the accounts whose keys are no longer lost.
-func (p partedAccounts) afterRepeat() string {
-	if len(p.merchants) == 0 {
-		return ""
+// addSuspended adds the suspended accounts that have some of the given keys.
+func (p *partedAccounts) addSuspended(cmd *cobra.Command, among *keys.Set) error {
+	kv, err := p.cluster.dial(cmd.Context())
+	if err != nil {
+		return err
 	}
-	return ", and then run 'leasekeeper ledger reconcile --all', since some accounts may stay suspended"
+	defer kv.Close()
+	books := ledger.New(kv)
+	for _, span := range among.Spans() {
+		found, err := books.Suspended(cmd.Context(), clientSpan(span))
+		if err != nil {
+			return fmt.Errorf("looking for suspended accounts in %v: %w", span, err)
+		}
+		p.merchants = append(p.merchants, slices.DeleteFunc(found, func(m ledger.Merchant) bool { return slices.Contains(p.merchants, m) })...)
+	}
+	return nil
 }
 
-// reconcile lets those accounts go on that add up.
-func (p partedAccounts) reconcile(cmd *cobra.Command) error {
+// reconcile lets those accounts go on that add up. It also looks among the keys that were readable
+// already, since only their heads tell of the accounts that an interrupted command has finished.
+func (p partedAccounts) reconcile(cmd *cobra.Command, readable *keys.Set) error {
+	searchErr := p.addSuspended(cmd, readable)
 	var damage []error
 	err := p.each(cmd, func(books *ledger.Ledger, m ledger.Merchant) error {
 		_, err := books.Reconcile(cmd.Context(), m)
@@ -72,7 +84,7 @@ func (p partedAccounts) reconcile(cmd *cobra.Command) error {
 		}
 		return err
 	})
-	switch {
+	switch err := errors.Join(searchErr, err); {
 	case err != nil:
 		return fmt.Errorf("%w\nThe accounts that had lost a part of their keys take no posts until 'leasekeeper ledger reconcile --all' has checked them", err)
 	case len(damage) > 0:

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"slices"
-	"strings"
 	"testing"
 
+	"google.golang.org/grpc"
+
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/testkit/known"
 	"tallybrook.example/leasekeeper/ledger"
@@ -30,16 +33,25 @@ func TestAnAccountInsideAMergedSpanIsSuspended(t *testing.T) {
 	known.Failure(t, "merged-lost-spans", bug)
 }
 
+// whole has one range, of which no key is lost.
+type whole struct{ api.UnimplementedAdminServer }
+
+func (whole) Ranges(context.Context, *api.RangesRequest) (*api.RangesResponse, error) {
+	return &api.RangesResponse{Ranges: []*api.ReplicaView{{Range: &api.Range{Id: 1}, Serving: true}}}, nil
+}
+
 func TestARepeatReconcilesTheAccountsThatAnInterruptedCommandHasFilled(t *testing.T) {
-	filled := keys.Span{Start: []byte("east/{00000001}/e/1"), End: []byte("east/{00000001}/e/2")}
-	left := keys.Span{Start: []byte("east/{00000002}/e/1"), End: []byte("east/{00000002}/e/2")}
-	first, repeat := accountsPartedBy(keys.NewSet(filled, left), nil), accountsPartedBy(keys.NewSet(left), nil)
-	if !strings.Contains(first.afterRepeat(), "reconcile --all") || !slices.Contains(repeat.merchants, first.merchants[1]) {
-		t.Errorf("the first run advises %q, and the repeat reconciles %v", first.afterRepeat(), repeat.merchants)
+	serveKeys(t, 0, func(s *grpc.Server) { api.RegisterAdminServer(s, whole{}) })
+	const none, sound = "No such keys are lost.\n", "0 0 0 0 0 0"
+	put := func(n, head string) step {
+		return step{args: "put|east/{0000000" + n + "}/balance|" + head, out: "OK\n"}
 	}
-	var bug error
-	if !slices.Contains(repeat.merchants, first.merchants[0]) {
-		bug = errors.New("the account that was filled stays suspended")
-	}
-	known.Failure(t, "interrupted-lost-restore", bug)
+	want := func(n, head string) step { return step{args: "get east/{0000000" + n + "}/balance", out: head} }
+	runSteps(t,
+		put("1", "suspended "+sound), put("2", "suspended 5 1 0 0 0 0"), put("3", "suspended "+sound), put("4", "5 1 0 0 0 0"),
+		step{args: "lost release", out: none}, want("1", "suspended "+sound),
+		step{args: "lost release --confirm --prefix east/{00000001}/hold/", out: none}, want("1", sound), want("3", "suspended "+sound),
+		step{args: "lost release --confirm", code: exitNo, out: none, err: "east/2: "}, want("3", sound),
+		step{args: "lost release --confirm --from east/{00000003", out: none},
+	)
 }

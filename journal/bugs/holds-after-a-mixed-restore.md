@@ -9,11 +9,14 @@ Each case has one or two bad blocks in one account, then `recover` and `lost res
 | What went back to the backup | What happened | Fix |
 |---|---|---|
 | Both keys of a new hold, and the funds. Or an ended hold of the same amount came back | The command passed, and the hold's money was free | The account stays suspended if a first answer has no hold, no end and no note of a decline |
-| The funds alone, after a void | A sound account stayed suspended | The funds are no longer taken as evidence |
+| The funds alone, after a void | A sound account stayed suspended | Funds that are older than the end of a hold are not evidence |
 | An open hold's first answer, and the count of declines | The repeat added to the hold, so a hold of 300 paid 600 | The mend writes the answer, which follows from the amount |
 | A captured hold's key, its end and the count | The repeated capture left the hold open, and a second capture paid | A capture that finds its receipts and an open hold ends that hold |
 | A captured hold's key, while another hold was lost | The check stopped before the mend, so the advised head opened the captured hold | Every hold is mended before anything is checked |
 | A voided or captured hold's keys | A void or an expiry wrote over its true end, though the account was suspended | The reads before those writes include the head |
+| Both keys of a new hold, its first answer and the count | The first fix had dropped the comparison with the funds, so the money was free again | Funds that have survived keep the account suspended, and are not overwritten |
+| A voided hold's first answer, and the count | The void's repeat was acknowledged, and the hold's repeat then opened it | The mend gives every end a first answer |
+| Enough that the account did not add up | Of 39 accounts that got the head which the error advised, 37 gave errors or wrong totals, and two paid a capture again | An account with holds is offered a head only if nothing but a lost hold is wrong. Otherwise the advice is to open a new account |
 
 ## Cause
 
@@ -38,7 +41,8 @@ A first answer is a digest of the amount, so both look the same to anybody but a
 A declined hold stores two records, where it stored one. Ending a suspension takes up to six more reads for each hold that the account has ever had, 64 at a time.
 An account in which 0.3 declined a hold needs the operator to end each suspension. A void, a capture and a hold each get one more key, in a read that they already made.
 
-A hold whose keys, first answer and count have all gone back is simply a lost write, even if the funds survived. Its repeat places it again.
+A hold whose keys, first answer and count have all gone back is simply a lost write, unless the funds show it. Its repeat places it again.
+Restored keys keep their revisions, which is how old funds are told from surviving ones. If the later end has been archived, old funds pass for surviving, and the operator has to delete them.
 Likewise a hold that came back without its end is open until its capture or void is repeated, as after any recovery.
 
 ## Tests

@@ -1,4 +1,4 @@
-# A repeated `lost restore` leaves accounts suspended
+# A repeated `lost restore` left accounts suspended
 
 **Found by** an independent test of the operator's tools, by a model.
 
@@ -6,7 +6,9 @@
 
 **Cause.** The command finds its accounts from the spans that are lost, and reconciles them last. Nothing but their heads records which it has suspended.
 
-**Why it is open.** Reconciling after an error misses a command that is killed, and taking the accounts one by one still leaves one. The repeat would have to read every head in the cluster, or the suspensions would need an index. Neither was built.
-The error and the manual now give the extra step.
+**Fix.** After its own work, the command looks for suspended heads among the keys that its flags choose, and reconciles those accounts too. It skips the keys that were lost or had no holder when it began.
+Reconciling after an error would miss a command that is killed, and taking the accounts one by one still leaves one. An index of suspensions would be a new format.
 
-**Test.** `TestARepeatReconcilesTheAccountsThatAnInterruptedCommandHasFilled` in `internal/cli` is marked `interrupted-lost-restore`. It fails if the advice is missing.
+**Cost.** With `--confirm`, `lost release` and `lost restore --mixed-moments` list every account in their span, and the keys of other programs there. They exit with 3 for an account that an earlier command left suspended.
+
+**Test.** `TestARepeatReconcilesTheAccountsThatAnInterruptedCommandHasFilled` in `internal/cli` failed before. The finder's script passes on real processes.
