@@ -19,8 +19,8 @@ type backupCourse struct {
 	beginnings int
 }
 
-// judge requires one window, but for the times that the manual lets a backup leave out. Those are more
-// than leapSlack after the last date that its command saved before a stop, once clocks have been wrong.
+// judge requires one window, but for the times that the manual lets a backup leave out. Those
+// begin and end shortly after a stop of its command, once clocks have been wrong.
 func (b backupCourse) judge(windows []window) error {
 	if b.beginnings != backupShards {
 		return fmt.Errorf("the logs of %d shards began %d times", backupShards, b.beginnings)
@@ -30,14 +30,15 @@ func (b backupCourse) judge(windows []window) error {
 	}
 	for i, next := range windows[1:] {
 		hole := window{windows[i].To, next.From}
-		explains := func(stop time.Time) bool {
-			return !stop.Before(hole.From.Add(-leapSlack)) && stop.Before(hole.To) && hole.To.Sub(stop) < longestBreak+leapSlack
-		}
-		if b.firstWrongClock.IsZero() || b.firstWrongClock.After(hole.To) || !slices.ContainsFunc(b.stops, explains) {
+		if b.firstWrongClock.IsZero() || b.firstWrongClock.After(hole.To) || !b.stoppedShortlyBefore(hole.From) || !b.stoppedShortlyBefore(hole.To) {
 			return fmt.Errorf("it lacks the times from %v to %v", hole.From, hole.To)
 		}
 	}
 	return nil
+}
+
+func (b backupCourse) stoppedShortlyBefore(t time.Time) bool {
+	return slices.ContainsFunc(b.stops, func(stop time.Time) bool { return stop.Before(t) && t.Sub(stop) < leapSlack })
 }
 
 // restoredFor returns the moment that a restore takes when it is asked for one that is not before the first window.
