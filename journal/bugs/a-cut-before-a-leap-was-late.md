@@ -10,6 +10,6 @@
 
 **Wrong guesses.** The first fix covered only the cut. The third failure came from the dating, in a follower that had been away during the leap. The second fix doubled every rise, which by calculation could turn one late answer to a reading into a cut over a second early, under right clocks. So a rise of up to 300 ms, which is the longest that a reading waits, is no leap.
 
-**Limit.** Nothing shows a dip that is deeper than the leap which ends it, if both fall between two readings. The cut can then be late by twice the difference. A running follower reads the clocks every two or three seconds, so that is within the two seconds that the manual says to subtract. One that was away has no such bound: clocks that are set back and put right meanwhile leave the two marks just as right clocks would. No rule over the marks can tell those apart, and to call every absence vague would give up the promise that a follower resumes. A fix would have the nodes log their own leaps, which changes the log's format. This is the known issue `clocks-err-unwatched`.
+**Limit.** Nothing shows a dip that is deeper than the leap which ends it, if both fall between two readings. The cut can then be late by twice the difference. A running follower reads the clocks every two seconds, so that is within the two seconds that the manual says to subtract. One that was away, or that stopped with readings which no segment had yet, has no such bound: clocks that are set back and put right meanwhile leave the two marks just as right clocks would. No rule over the marks can tell those apart, and to call every absence vague would give up the promise that a follower resumes. A fix would have the nodes log their own leaps, which changes the log's format. This is the known issue `clocks-err-unwatched`.
 
 **Tests.** `TestEveryTimeThatAFollowerWatchedCanBeRestored`, `TestACutIsNeverLateAcrossALeap` and `TestWhenAMarkWas`. The last two used to require the count at full speed, which was the bug. `TestALateReadingIsNoLeap` guards the other side.

@@ -18,20 +18,25 @@ Reading the code showed one more. The first time after a hole, which is the one 
 
 ## Fix
 
-Only times more than 15 s after the earlier mark can be vague, and a mark's own time gets that mark's timestamp. The follower reads the clocks every two seconds while it waits. If they have leapt or slowed by the next mark, it saves marks at some of those readings first. The format is unchanged, and with right clocks no segment is added.
+Only times more than 14 s after the earlier mark can be vague, and a mark's own time gets that mark's timestamp. The follower reads the clocks every two seconds, whatever else it is doing. If they have leapt or slowed by the next mark, it saves marks at some of those readings first. The format is unchanged, and with right clocks no segment is added.
 
 The backup that CI had kept now has one window, with no change to it or to the check.
 
-**A wrong guess.** The added marks alone did nothing at half speed. Each was dated by the latest reading, in case the nodes had restarted and passed its timestamp again, so its doubt was half of the wait. A later reading now counts only if the clocks were slower than half speed on the way to it, which running nodes never are.
+**A wrong guess.** The added marks alone did nothing at half speed. Each was dated by the latest reading, in case the nodes had restarted and passed its timestamp again, so its doubt was half of the wait. The next guess was that a later reading counts only if the clocks were slower than half speed on the way to it. That passed the unit test, whose readings are exact, but an independent test by a model still got holes of 21 to 53 s in five runs of nine. An idle node's clock moves only with its entries, so readings can be a second stale. A later reading now counts only if most of the processes that answered it are new. The limit of 15 s also keeps a second in hand, since two restores were 15.2 and 15.4 s early.
 
 **Rejected.** A segment for each reading would also cover a follower that is killed while marks stand still. It would not cover the time that the follower is away, and it changes the format.
+
+The same test found two more faults in the readings:
+
+- They ended with each attempt to save. While the storage was away, clocks that were set back and put right went unseen, and a restore had a write from 16 s after its moment. Readings now have a goroutine of their own, and outlast a failed attempt.
+- An answer that was handled after a pause of the follower was taken for a present one. With right clocks, a pause of 20 s made a restore 22 s early. An answer that is later than 300 ms is now dropped. No unit test pauses a process, so only the tester's script shows this one.
 
 Stressing this fix found [a late cut](a-cut-before-a-leap-was-late.md) too.
 
 ## The check
 
-`verify` kills its followers for up to 8 s, and required one window. The manual says that times may be left out if the clocks were wrong while the command was not running, so a right system could fail. The check now excuses a hole only beside such a stop, and it newly requires that no shard's log began twice.
+`verify` kills its followers for up to 8 s, and required one window. The manual says that times may be left out if the clocks were wrong while the command was not running, so a right system could fail. The check now excuses a hole only if it begins and ends within 15 s after such a stop, and it newly requires that no shard's log began twice. A first version excused any hole that overlapped a stop. Its reviewer, a model, showed that this let through 40% of holes like CI's.
 
 ## Tests
 
-`TestOnlyTimesWhoseCutsMayBeFarTooEarlyAreVague`, `TestEveryTimeThatAFollowerWatchedCanBeRestored`, `TestAFollowerReadsTheClocksWhileNoMarkComes` and `TestWhenAMarkWas` in `internal/ops/backup`. Each fails without the fix. `TestOnlyAStopUnderWrongClocksExcusesAHoleInTheWindows` shows that the check can fail.
+`TestOnlyTimesWhoseCutsMayBeFarTooEarlyAreVague`, `TestEveryTimeThatAFollowerWatchedCanBeRestored`, `TestAFollowerReadsTheClocksWhileItCanSaveNothing` and `TestWhenAMarkWas` in `internal/ops/backup`. Each fails without the fix. `TestOnlyAStopUnderWrongClocksExcusesAHoleInTheWindows` shows that the check can fail.

@@ -87,7 +87,8 @@ func (c cluster) expectRefusal(want string, args ...string) {
 	c.t.Helper()
 	const tries = 20
 	code, out := command(c.t.Context(), "", c.flags(args...)...)
-	for try := 1; try < tries && code != 0 && strings.Contains(out, "no answer yet"); try++ {
+	unanswered := map[string]int{"get": 1, "put": 4}[args[0]]
+	for try := 1; try < tries && code == unanswered && strings.Contains(out, "no answer yet"); try++ {
 		code, out = command(c.t.Context(), "", c.flags(args...)...)
 	}
 	if code != 1 || !strings.Contains(out, want) {

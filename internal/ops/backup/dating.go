@@ -1,14 +1,10 @@
 package backup
 
 import (
-	"context"
 	"slices"
-	"sync"
 	"time"
 
-	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
-	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
 
 // A restore is asked for by the time of day, and the log goes by timestamps. The two usually agree. But if
@@ -22,6 +18,8 @@ const readingWait = 300 * time.Millisecond
 type reading struct {
 	timestamp clock.Timestamp
 	unixMilli int64
+	// restarted is set if most of the nodes that answered have started since the reading before.
+	restarted bool
 }
 
 // countTo returns when the clocks read t, if they ran as this machine's does.
@@ -53,16 +51,11 @@ func (all *readings) date(t clock.Timestamp, now time.Time) (unixMilli int64) {
 	unixMilli = min(counted+dipBefore(counted-passed.countTo(t)), passed.unixMilli)
 	// When every node restarts, clocks that were ahead fall back to their last logged times, and may pass t again.
 	for i, later := range (*all)[1:] {
-		if earlier := (*all)[i]; earlier.timestamp < t || earlier.mayHaveFallenBy(later) {
+		if (*all)[i].timestamp < t || later.restarted {
 			unixMilli = max(unixMilli, min(later.countTo(t), later.unixMilli))
 		}
 	}
 	return unixMilli
-}
-
-// mayHaveFallenBy reports whether the clocks went on to a later reading more slowly than running ones can.
-func (r reading) mayHaveFallenBy(later reading) bool {
-	return 2*(later.timestamp-r.timestamp).UnixMilli() < later.unixMilli-r.unixMilli-readingWait.Milliseconds()
 }
 
 // earliest returns a time before which the clocks had not passed t, if there are readings on both sides of it.
@@ -75,27 +68,4 @@ func (all *readings) earliest(t clock.Timestamp) (unixMilli int64, known bool) {
 	// A logical clock runs at half speed at the least.
 	slowest := after.unixMilli - 2*(after.timestamp.UnixMilli()-t.UnixMilli())
 	return max(before.unixMilli, slowest, min(before.countTo(t), after.countTo(t))), true
-}
-
-// readClocks takes the median of the nodes that answer, since one that is cut off may have any time.
-func (c *cluster) readClocks(ctx context.Context) (_ reading, answered bool) {
-	ctx, cancel := context.WithTimeout(rpc.ForCluster(ctx, c.id), readingWait)
-	defer cancel()
-	var (
-		mu    sync.Mutex
-		leads []int64
-	)
-	c.atEveryNode(func(node api.BackupClient) {
-		if resp, err := node.Identify(ctx, &api.IdentifyRequest{}); err == nil {
-			mu.Lock()
-			defer mu.Unlock()
-			leads = append(leads, resp.Timestamp-time.Now().UnixMicro())
-		}
-	})
-	if len(leads) == 0 {
-		return reading{}, false
-	}
-	slices.Sort(leads)
-	now := time.Now()
-	return reading{clock.Timestamp(now.UnixMicro() + leads[(len(leads)-1)/2]), now.UnixMilli() + 1}, true
 }

@@ -37,6 +37,7 @@ type follower struct {
 	*Continuous
 	opts    FollowOptions
 	cluster *cluster
+	clocks  clockWatch
 	// saved is the header of the shard's last segment, or is empty until one is known.
 	saved atomic.Pointer[backuplog.Header]
 	// spoiled is the number of a base that has lost a file, or some of the log after it.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 	"time"
 
 	"tallybrook.example/leasekeeper/client"
@@ -34,17 +35,28 @@ var (
 func (f *follower) saveLog(ctx context.Context) error {
 	// deadCursor is one from which the feed cannot go on.
 	deadCursor := ""
+	var kept readings
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	watch, stopWatching := context.WithCancel(ctx)
+	defer stopWatching()
+	watching.Go(func() { f.clocks.run(watch, f.cluster) })
 	for ctx.Err() == nil {
 		last, err := f.resumeFrom(ctx)
 		if err == nil {
 			f.saved.Store(new(*last))
 			w := &logWriter{follower: f, last: *last}
-			if last.Cursor == deadCursor || last.Cursor == "" {
+			switch {
+			case last.Cursor == deadCursor || last.Cursor == "":
 				w.last.Cursor = ""
-			} else {
-				w.readings = readings{{last.Time, last.UnixMilli}}
+				f.clocks.take() // They may be from before this machine's clock was set back.
+			case len(kept) > 0:
+				w.readings = kept
+			default:
+				w.readings = readings{{timestamp: last.Time, unixMilli: last.UnixMilli}}
 			}
 			err = w.follow(ctx)
+			kept = w.readings
 			last.Cursor = cmp.Or(w.last.Cursor, last.Cursor)
 		}
 		switch is := func(target error) bool { return errors.Is(err, target) }; {
@@ -123,23 +135,15 @@ func (w *logWriter) follow(ctx context.Context) error {
 		defer close(full)
 		readErr = w.read(reading, from, full)
 	}()
-	for {
-		select {
-		case <-time.After(segmentEvery):
-			// The clocks may leap while marks stand still, and only a reading shows when.
-			w.readClocks(reading)
-		case p, open := <-full:
-			if !open {
-				return cmp.Or(saveErr, readErr)
-			}
-			if saveErr == nil {
-				saveErr = w.save(saving, p)
-			}
-			if saveErr != nil {
-				stopReading()
-			}
+	for p := range full {
+		if saveErr == nil {
+			saveErr = w.save(saving, p)
+		}
+		if saveErr != nil {
+			stopReading()
 		}
 	}
+	return cmp.Or(saveErr, readErr)
 }
 
 // read divides the feed into segments.
@@ -178,26 +182,24 @@ func (f *follower) read(ctx context.Context, from backuplog.Mark, full chan<- pe
 // save writes one segment, or several if the clocks leapt or stood still on the way to p's mark.
 // The first has all the records, so each may have the mark's cursor.
 func (w *logWriter) save(ctx context.Context, p pending) error {
+	w.readings = append(w.readings, w.clocks.take()...)
 	if last := lastOf(w.readings); last.timestamp < p.mark.Time || time.Since(time.UnixMilli(last.unixMilli)) > segmentEvery/2 {
-		w.readClocks(ctx)
+		w.clocks.read(ctx, w.cluster)
+		w.readings = append(w.readings, w.clocks.take()...)
 	}
 	var steps []clock.Timestamp
 	if w.last.Cursor != "" {
 		steps = w.readings.stepsBetween(w.last.Mark, p.mark.Time)
 	}
 	for _, p.mark.Time = range append(steps, p.mark.Time) {
+		unspent := w.readings
 		if err := w.saveSegment(ctx, p); err != nil {
+			w.readings = unspent // The next attempt may have an earlier mark.
 			return err
 		}
 		p.records = nil
 	}
 	return nil
-}
-
-func (w *logWriter) readClocks(ctx context.Context) {
-	if next, answered := w.cluster.readClocks(ctx); answered {
-		w.readings = append(w.readings, next)
-	}
 }
 
 func (w *logWriter) saveSegment(ctx context.Context, p pending) error {

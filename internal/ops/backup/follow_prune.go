@@ -121,7 +121,7 @@ func (s *survey) manifestOf(ctx context.Context, b base) (*Verified, error) {
 // It is zero if no node answers.
 func (c *cluster) earliestPresent(ctx context.Context) time.Time {
 	r, answered := c.readClocks(ctx)
-	if !answered {
+	if len(answered) == 0 {
 		return time.Time{}
 	}
 	return time.UnixMilli(min(r.unixMilli, r.timestamp.UnixMilli()))

@@ -15,7 +15,8 @@ const earliestCut = 15 * time.Second
 // There are some only if timestamps left the time of day while no follower was watching them.
 func vagueBetween(before, after backuplog.Mark) (_ Window, vague bool) {
 	drift := driftBetween(before, after)
-	limit, last := earliestCut.Milliseconds(), after.UnixMilli
+	// The doubts come from readings, which can be a second stale on idle nodes.
+	limit, last := (earliestCut - time.Second).Milliseconds(), after.UnixMilli
 	if after.Doubt <= limit {
 		last--
 	}

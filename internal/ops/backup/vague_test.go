@@ -1,12 +1,10 @@
 package backup
 
 import (
-	"context"
 	"fmt"
 	"testing"
 	"time"
 
-	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
 )
@@ -17,7 +15,7 @@ func TestNoMomentIsRestoredFarEarlierThanItSays(t *testing.T) {
 	for _, marks := range [][]clock.Timestamp{{140e6}, {90e6, 90e6, 140e6}, {91e6, 100e6, 115e6, 135e6, 140e6}} {
 		s := newSketch(t)
 		f := s.follower()
-		w := &logWriter{follower: f, last: *f.saved.Load(), readings: readings{{90e6, 90_000}, {140e6, 190_000}}}
+		w := &logWriter{follower: f, last: *f.saved.Load(), readings: readings{{90e6, 90_000, false}, {140e6, 190_000, false}}}
 		w.last.Cursor = "any"
 		for _, mark := range marks {
 			s.check(w.save(t.Context(), pending{mark: backuplog.Mark{Cursor: "any", Time: mark}}))
@@ -62,9 +60,16 @@ func TestEveryTimeThatAFollowerWatchedCanBeRestored(t *testing.T) {
 		w.last.Cursor = "any"
 		at := func(milli int64) clock.Timestamp { return clock.Timestamp(1000 * stamp(milli)) }
 		for milli := int64(90_000); milli <= 194_000; milli += 2000 {
-			w.readings = append(w.readings, reading{at(milli), milli})
+			w.readings = append(w.readings, reading{timestamp: at(milli), unixMilli: milli})
 		}
-		s.check(w.save(t.Context(), pending{mark: backuplog.Mark{Cursor: "any", Time: at(190_000)}}))
+		early := backuplog.Record{Kind: backuplog.Write, Key: []byte("k"), Time: at(90_500), Data: []byte{1, 1, 0}}
+		s.check(w.save(t.Context(), pending{records: []backuplog.Record{early}, mark: backuplog.Mark{Cursor: "any", Time: at(190_000)}}))
+		for number := int64(10); number <= w.last.Number; number++ {
+			h, err := s.header(t.Context(), 0, number)
+			if s.check(err); (len(h.Blocks) == 1) != (number == 10) {
+				t.Errorf("%s: segment %d has %d blocks, and only the first should have the record", name, number, len(h.Blocks))
+			}
+		}
 		if name == "right clocks" && w.last.Number != 10 {
 			t.Errorf("%s: it saved %d segments for one mark", name, w.last.Number-9)
 		}
@@ -92,48 +97,19 @@ func TestOnlyTimesWhoseCutsMayBeFarTooEarlyAreVague(t *testing.T) {
 	if w, vague := vagueBetween(before, backuplog.Mark{Time: year, UnixMilli: 20_200, Doubt: 5100}); vague {
 		t.Errorf("between marks that are 10 s apart, the times %v are vague", w)
 	}
+	if _, vague := vagueBetween(before, backuplog.Mark{Time: 49e6, UnixMilli: 40_000}); !vague {
+		t.Error("a leap of 9 s, after a dip as deep, leaves no time vague")
+	}
+	if cut := cutBetween(before, backuplog.Mark{Time: 44e6, UnixMilli: 40_000}, 30_000); cut != 26_300_000 {
+		t.Errorf("a leap of 4 s gives the cut %d", cut)
+	}
 	after := backuplog.Mark{Time: year, UnixMilli: 40_000}
-	if w, vague := vagueBetween(before, after); !vague || w.From.UnixMilli() != 24_999 || w.To.UnixMilli() != 39_999 {
+	if w, vague := vagueBetween(before, after); !vague || w.From.UnixMilli() != 23_999 || w.To.UnixMilli() != 39_999 {
 		t.Errorf("between marks that are 30 s apart, the times %v are vague: %v", w, vague)
 	}
 	if cut := cutBetween(before, after, 40_000); cut != after.Time {
 		t.Errorf("the first time after the vague ones has the cut %d, from before the leap", cut)
 	}
-}
-
-func TestAFollowerReadsTheClocksWhileNoMarkComes(t *testing.T) {
-	f := newSketch(t).follower()
-	node := identifier{asked: make(chan struct{})}
-	f.opts.Addrs = []string{serve(t, node)}
-	f.cluster = newCluster(f.opts.Options)
-	defer f.cluster.conns.Close()
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
-	ended := make(chan error)
-	go func() { ended <- (&logWriter{follower: f}).follow(ctx) }()
-	select {
-	case <-node.asked:
-		stop()
-		t.Log("it ended with", <-ended)
-	case err := <-ended:
-		t.Errorf("it ended with no reading: %v", err)
-	case <-time.After(30 * time.Second):
-		t.Error("it took no reading")
-	}
-}
-
-// identifier is a node that has a clock and no feed.
-type identifier struct {
-	api.UnimplementedBackupServer
-	asked chan struct{}
-}
-
-func (n identifier) Identify(ctx context.Context, _ *api.IdentifyRequest) (*api.IdentifyResponse, error) {
-	select {
-	case n.asked <- struct{}{}:
-	case <-ctx.Done():
-	}
-	return new(api.IdentifyResponse), nil
 }
 
 func TestVagueTimesAreLeftOutOfTheWindows(t *testing.T) {

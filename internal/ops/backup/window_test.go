@@ -20,18 +20,19 @@ func TestWhenAMarkWas(t *testing.T) {
 		mark     clock.Timestamp
 		want     int64
 	}{
-		"the clocks agree":            {readings{{10 * second, 10_000}, {20 * second, 20_000}}, 13 * second, 13_000},
-		"timestamps are a year on":    {readings{{year + 10*second, 10_000}, {year + 20*second, 20_000}}, year + 13*second, 13_000},
-		"before the first reading":    {readings{{20 * second, 20_000}}, 13 * second, 13_000},
-		"before a leap":               {readings{{10 * second, 10_000}, {year + 20*second, 20_000}}, 13 * second, 20_000},
-		"after a leap":                {readings{{10 * second, 10_000}, {year + 20*second, 20_000}}, year + 17*second, 20_000},
-		"around a time of no ticks":   {readings{{10 * second, 10_000}, {20 * second, 80_000}}, 13 * second, 73_000},
-		"no node has answered since":  {readings{{10 * second, 10_000}}, 13 * second, 13_000},
-		"at half speed":               {readings{{12 * second, 10_000}, {13 * second, 12_000}, {40 * second, 66_000}}, 13 * second, 12_000},
-		"fallen back out of sight":    {readings{{10 * second, 10_000}, {15 * second, 15_000}, {16 * second, 40_000}}, 13 * second, 37_000},
-		"fallen back, and come again": {readings{{10 * second, 10_000}, {15 * second, 15_000}, {12 * second, 40_000}, {14 * second, 44_000}}, 13 * second, 43_000},
+		"the clocks agree":            {readings{{10 * second, 10_000, false}, {20 * second, 20_000, false}}, 13 * second, 13_000},
+		"timestamps are a year on":    {readings{{year + 10*second, 10_000, false}, {year + 20*second, 20_000, false}}, year + 13*second, 13_000},
+		"before the first reading":    {readings{{20 * second, 20_000, false}}, 13 * second, 13_000},
+		"before a leap":               {readings{{10 * second, 10_000, false}, {year + 20*second, 20_000, false}}, 13 * second, 20_000},
+		"after a leap":                {readings{{10 * second, 10_000, false}, {year + 20*second, 20_000, false}}, year + 17*second, 20_000},
+		"around a time of no ticks":   {readings{{10 * second, 10_000, false}, {20 * second, 80_000, false}}, 13 * second, 73_000},
+		"no node has answered since":  {readings{{10 * second, 10_000, false}}, 13 * second, 13_000},
+		"at half speed":               {readings{{12 * second, 10_000, false}, {13 * second, 12_000, false}, {40 * second, 66_000, false}}, 13 * second, 12_000},
+		"a stale reading":             {readings{{12 * second, 10_000, false}, {13 * second, 12_000, false}, {39 * second, 66_000, false}}, 13 * second, 12_000},
+		"fallen back out of sight":    {readings{{10 * second, 10_000, false}, {15 * second, 15_000, false}, {16 * second, 40_000, true}}, 13 * second, 37_000},
+		"fallen back, and come again": {readings{{10 * second, 10_000, false}, {15 * second, 15_000, false}, {12 * second, 40_000, true}, {14 * second, 44_000, false}}, 13 * second, 43_000},
 		"no node has ever answered":   {nil, 13 * second, 99_000},
-		"the clocks have fallen back": {readings{{10 * second, 10_000}, {15 * second, 15_000}, {14 * second, 40_000}}, 13 * second, 39_000},
+		"the clocks have fallen back": {readings{{10 * second, 10_000, false}, {15 * second, 15_000, false}, {14 * second, 40_000, true}}, 13 * second, 39_000},
 	} {
 		if got := c.readings.date(c.mark, time.UnixMilli(99_000)); got != c.want {
 			t.Errorf("%s: got %d, want %d", name, got, c.want)
