@@ -2,11 +2,14 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // inEpoch answers as a range of every key in the given recovery epoch, but never heeds the caller's.
@@ -87,4 +90,38 @@ func TestAClientProvesItsEpochToAReplicaInAnOlderOne(t *testing.T) {
 	default:
 		t.Error("the holder's node was sent no proof that it believed")
 	}
+}
+
+func TestAClientThatKnowsAnEpochOnlyFromADescriptorStopsAReplicaInAnOlderOne(t *testing.T) {
+	c, kv := start(t)
+	var recovered ranges.Descriptor
+	c.change(func() { recovered = *c.at("k").desc })
+	recovered.Generation, recovered.Recoveries = 200, []ranges.Recovery{{Epoch: 200}}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	// A client that had a proof would send it with its second attempt that names the epoch.
+	stopped, named := make(chan *api.EpochSpan, 1), make(chan struct{}, 2)
+	for _, n := range c.nodes {
+		n.set(false, func(req *api.Request, done func(*api.Response), serve func(func(*api.Response))) {
+			if req.RecoveryEpoch == 0 {
+				done(&api.Response{Error: &api.Error{Code: api.Code_CODE_NOT_HOLDER, Range: recovered.Proto(), Holder: 1}})
+				return
+			}
+			select {
+			case named <- struct{}{}:
+			default:
+				cancel()
+			}
+			superseded(stopped)(req, done, serve)
+		})
+	}
+	if _, err := kv.Get(ctx, "k"); err == nil {
+		t.Error("the read was answered")
+	}
+	want(t, "the attempts that named the epoch", len(named), cap(named))
+	var bug error
+	if len(stopped) == 0 {
+		bug = errors.New("the client has no proof of the epoch, so the older replica goes on serving others")
+	}
+	known.Failure(t, "overlooked-majority-serves-on", bug)
 }
