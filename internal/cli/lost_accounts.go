@@ -54,39 +54,44 @@ func (p partedAccounts) suspend(cmd *cobra.Command, store func(heads [][]byte) e
 	})
 }
 
-// addSuspended adds the suspended accounts that have some of the given keys.
-func (p *partedAccounts) addSuspended(cmd *cobra.Command, among *keys.Set) error {
+// othersSuspended returns the suspended accounts that have some of the given keys, and are not in p.
+func (p partedAccounts) othersSuspended(cmd *cobra.Command, among *keys.Set) (partedAccounts, error) {
+	others := partedAccounts{cluster: p.cluster}
+	cmd.PrintErrln("Looking for accounts that an earlier command left suspended. That reads every account among the chosen keys, and is safe to interrupt.")
 	kv, err := p.cluster.dial(cmd.Context())
 	if err != nil {
-		return err
+		return others, err
 	}
 	defer kv.Close()
 	books := ledger.New(kv)
 	for _, span := range among.Spans() {
 		found, err := books.Suspended(cmd.Context(), clientSpan(span))
 		if err != nil {
-			return fmt.Errorf("looking for suspended accounts in %v: %w", span, err)
+			return others, fmt.Errorf("looking for suspended accounts in %v: %w", span, err)
 		}
-		p.merchants = append(p.merchants, slices.DeleteFunc(found, func(m ledger.Merchant) bool { return slices.Contains(p.merchants, m) })...)
+		others.merchants = append(others.merchants, slices.DeleteFunc(found, func(m ledger.Merchant) bool {
+			return slices.Contains(p.merchants, m) || slices.Contains(others.merchants, m)
+		})...)
 	}
-	return nil
+	return others, nil
 }
 
-// reconcile lets those accounts go on that add up. It also looks among the keys that were readable
-// already, since only their heads tell of the accounts that an interrupted command has finished.
+// reconcile lets those accounts go on that add up. It then looks among the keys that were readable already, since only
+// their heads tell of the accounts that an interrupted command has finished. That can take long, so it comes last.
 func (p partedAccounts) reconcile(cmd *cobra.Command, readable *keys.Set) error {
-	searchErr := p.addSuspended(cmd, readable)
 	var damage []error
-	err := p.each(cmd, func(books *ledger.Ledger, m ledger.Merchant) error {
+	check := func(books *ledger.Ledger, m ledger.Merchant) error {
 		_, err := books.Reconcile(cmd.Context(), m)
 		if errors.As(err, new(*ledger.DamageError)) || errors.Is(err, client.ErrKeysLost) {
 			damage, err = append(damage, fmt.Errorf("%s: %w", m.Name(), err)), nil
 		}
 		return err
-	})
-	switch err := errors.Join(searchErr, err); {
+	}
+	ownErr := p.each(cmd, check)
+	others, searchErr := p.othersSuspended(cmd, readable)
+	switch err := errors.Join(ownErr, searchErr, others.each(cmd, check)); {
 	case err != nil:
-		return fmt.Errorf("%w\nThe accounts that had lost a part of their keys take no posts until 'leasekeeper ledger reconcile --all' has checked them", err)
+		return fmt.Errorf("%w\nThe accounts that had lost a part of their keys take no posts until 'leasekeeper ledger reconcile --all' has checked them", errors.Join(append(damage, err)...))
 	case len(damage) > 0:
 		return exitError{namedError{errors.Join(damage...), "damaged"}, exitNo}
 	}

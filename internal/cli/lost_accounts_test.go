@@ -3,13 +3,16 @@ package cli
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"testing"
 
+	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/testkit/known"
 	"tallybrook.example/leasekeeper/ledger"
 )
@@ -42,7 +45,7 @@ func (whole) Ranges(context.Context, *api.RangesRequest) (*api.RangesResponse, e
 
 func TestARepeatReconcilesTheAccountsThatAnInterruptedCommandHasFilled(t *testing.T) {
 	serveKeys(t, 0, func(s *grpc.Server) { api.RegisterAdminServer(s, whole{}) })
-	const none, sound = "No such keys are lost.\n", "0 0 0 0 0 0"
+	const none, sound, searching = "No such keys are lost.\n", "0 0 0 0 0 0", "Looking for"
 	put := func(n, head string) step {
 		return step{args: "put|east/{0000000" + n + "}/balance|" + head, out: "OK\n"}
 	}
@@ -50,8 +53,36 @@ func TestARepeatReconcilesTheAccountsThatAnInterruptedCommandHasFilled(t *testin
 	runSteps(t,
 		put("1", "suspended "+sound), put("2", "suspended 5 1 0 0 0 0"), put("3", "suspended "+sound), put("4", "5 1 0 0 0 0"),
 		step{args: "lost release", out: none}, want("1", "suspended "+sound),
-		step{args: "lost release --confirm --prefix east/{00000001}/hold/", out: none}, want("1", sound), want("3", "suspended "+sound),
+		step{args: "lost release --confirm --prefix east/{00000001}/hold/", out: none, err: searching}, want("1", sound), want("3", "suspended "+sound),
 		step{args: "lost release --confirm", code: exitNo, out: none, err: "east/2: "}, want("3", sound),
-		step{args: "lost release --confirm --from east/{00000003", out: none},
+		step{args: "lost release --confirm --from east/{00000003", out: none, err: searching},
 	)
+}
+
+// onWrite calls itself for each write.
+type onWrite func()
+
+func (f onWrite) Write(p []byte) (int, error) {
+	f()
+	return len(p), nil
+}
+
+func TestACommandsOwnAccountsGoOnBeforeItLooksForOthers(t *testing.T) {
+	serveKeys(t, 0)
+	const head, sound = "east/{00000001}/balance", "0 0 0 0 0 0"
+	runSteps(t, step{args: "put|" + head + "|suspended " + sound, out: "OK\n"})
+	cmd, announced := new(cobra.Command), false
+	cluster := addClusterFlags(cmd, certs.Admin)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		own := partedAccounts{cluster: cluster, merchants: []ledger.Merchant{{Region: "east", Number: 1}}}
+		return own.reconcile(cmd, keys.NewSet(keys.Span{}))
+	}
+	cmd.SetArgs([]string{"--addr", os.Getenv("LEASEKEEPER_ADDR")})
+	cmd.SetErr(onWrite(func() {
+		announced = true
+		runSteps(t, step{args: "get " + head, out: sound})
+	}))
+	if err := cmd.ExecuteContext(t.Context()); err != nil || !announced {
+		t.Errorf("the search was announced: %v: %v", announced, err)
+	}
 }

@@ -12,3 +12,5 @@ Reconciling after an error would miss a command that is killed, and taking the a
 **Cost.** With `--confirm`, `lost release` and `lost restore --mixed-moments` list every account in their span, and the keys of other programs there. They exit with 3 for an account that an earlier command left suspended.
 
 **Test.** `TestARepeatReconcilesTheAccountsThatAnInterruptedCommandHasFilled` in `internal/cli` failed before. The finder's script passes on real processes.
+
+**A regression.** The search first came before the command's own accounts, and said nothing. An independent test of the fix, by a model, saw them wait 8 s beside 20,000 healthy accounts, which would be many minutes beside millions. The search now comes last and is announced, which `TestACommandsOwnAccountsGoOnBeforeItLooksForOthers` checks. The command itself still takes that long to end.
