@@ -22,7 +22,7 @@ Only times more than 14 s after the earlier mark can be vague, and a mark's own 
 
 The backup that CI had kept now has one window, with no change to it or to the check.
 
-**A wrong guess.** The added marks alone did nothing at half speed. Each was dated by the latest reading, in case the nodes had restarted and passed its timestamp again, so its doubt was half of the wait. The next guess was that a later reading counts only if the clocks were slower than half speed on the way to it. That passed the unit test, whose readings are exact, but an independent test by a model still got holes of 21 to 53 s in five runs of nine. An idle node's clock moves only with its entries, so readings can be a second stale. A later reading now counts only if most of the processes that answered it are new. The limit of 15 s also keeps a second in hand, since two restores were 15.2 and 15.4 s early.
+**A wrong guess.** The added marks alone did nothing at half speed. Each was dated by the latest reading, in case the nodes had restarted and passed its timestamp again, so its doubt was half of the wait. The next guess was that a later reading counts only if the clocks were slower than half speed on the way to it. That passed the unit test, whose readings are exact, but an independent test by a model still got holes of 21 to 53 s in five runs of nine. An idle node's clock moves only with its entries, so readings can be a second stale. A later reading now counts only if most of the processes that answered it are new. They were first compared with the reading before, and the next independent test showed that a pause of most nodes then passed for a restart. Each node is now compared with its own last answer. The limit of 15 s also keeps a second in hand, since two restores were 15.2 and 15.4 s early.
 
 **Rejected.** A segment for each reading would also cover a follower that is killed while marks stand still. It would not cover the time that the follower is away, and it changes the format.
 
@@ -35,8 +35,8 @@ Stressing this fix found [a late cut](a-cut-before-a-leap-was-late.md) too.
 
 ## The check
 
-`verify` kills its followers for up to 8 s, and required one window. The manual says that times may be left out if the clocks were wrong while the command was not running, so a right system could fail. The check now excuses a hole only if it begins and ends within 15 s after such a stop, and it newly requires that no shard's log began twice. A first version excused any hole that overlapped a stop. Its reviewer, a model, showed that this let through 40% of holes like CI's.
+`verify` kills its followers for up to 8 s, and required one window. The manual says that times may be left out if the clocks were wrong while the command was not running, so a right system could fail. The check now excuses a hole only if all of it is within 15 s after such a stop, and it newly requires that no shard's log began twice. A first version excused any hole that overlapped a stop. Its reviewer, a model, showed that this let through 40% of holes like CI's. The second checked only a hole's ends, which could follow different stops.
 
 ## Tests
 
-`TestOnlyTimesWhoseCutsMayBeFarTooEarlyAreVague`, `TestEveryTimeThatAFollowerWatchedCanBeRestored`, `TestAFollowerReadsTheClocksWhileItCanSaveNothing` and `TestWhenAMarkWas` in `internal/ops/backup`. Each fails without the fix. `TestOnlyAStopUnderWrongClocksExcusesAHoleInTheWindows` shows that the check can fail.
+`TestOnlyTimesWhoseCutsMayBeFarTooEarlyAreVague`, `TestEveryTimeThatAFollowerWatchedCanBeRestored`, `TestAFollowerReadsTheClocksWhileItCanSaveNothing` and `TestWhenAMarkWas` in `internal/ops/backup`. Each fails without the fix, as does `TestANodeThatMissesAReadingHasNotRestarted`. That readings outlast a failed attempt is shown only by the tester's script. `TestOnlyAStopUnderWrongClocksExcusesAHoleInTheWindows` shows that the check can fail.

@@ -18,7 +18,7 @@ const readingWait = 300 * time.Millisecond
 type reading struct {
 	timestamp clock.Timestamp
 	unixMilli int64
-	// restarted is set if most of the nodes that answered have started since the reading before.
+	// restarted is set if most of the nodes that answered have started since they last did.
 	restarted bool
 }
 

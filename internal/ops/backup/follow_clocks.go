@@ -18,8 +18,8 @@ import (
 type clockWatch struct {
 	mu     sync.Mutex
 	unused readings
-	// answered has the processes of the last reading.
-	answered map[process]bool
+	// latest has the process that last answered for each node.
+	latest map[uint32]uint64
 }
 
 type process struct {
@@ -41,14 +41,18 @@ func (w *clockWatch) read(ctx context.Context, c *cluster) {
 	if len(answered) == 0 {
 		return
 	}
+	if w.latest == nil {
+		w.latest = map[uint32]uint64{}
+	}
 	same := 0
 	for p := range answered {
-		if w.answered[p] {
+		if id, known := w.latest[p.node]; known && id == p.id {
 			same++
 		}
+		w.latest[p.node] = p.id
 	}
 	r.restarted = 2*same <= len(answered)
-	w.unused, w.answered = append(w.unused, r), answered
+	w.unused = append(w.unused, r)
 }
 
 func (w *clockWatch) take() (taken readings) {

@@ -13,11 +13,12 @@ import (
 // identifier is a node that has a clock and no feed.
 type identifier struct {
 	api.UnimplementedBackupServer
+	id      atomic.Uint32
 	process atomic.Uint64
 }
 
 func (n *identifier) Identify(context.Context, *api.IdentifyRequest) (*api.IdentifyResponse, error) {
-	return &api.IdentifyResponse{Process: n.process.Load(), Timestamp: time.Now().UnixMicro()}, nil
+	return &api.IdentifyResponse{NodeId: n.id.Load(), Process: n.process.Load(), Timestamp: time.Now().UnixMicro()}, nil
 }
 
 func (s sketch) followerOf(node *identifier) *follower {
@@ -63,6 +64,17 @@ func TestAReadingSaysWhetherTheNodesHaveRestarted(t *testing.T) {
 	for i, process := range []uint64{1, 1, 2, 2} {
 		node.process.Store(process)
 		if r := awaitReading(t, &f.clocks, func() { f.clocks.read(t.Context(), f.cluster) }); r.restarted != (i%2 == 0) {
+			t.Errorf("reading %d is %+v", i, r)
+		}
+	}
+}
+
+func TestANodeThatMissesAReadingHasNotRestarted(t *testing.T) {
+	node := new(identifier)
+	f := newSketch(t).followerOf(node)
+	for i, id := range []uint32{1, 2, 1} {
+		node.id.Store(id)
+		if r := awaitReading(t, &f.clocks, func() { f.clocks.read(t.Context(), f.cluster) }); r.restarted != (i < 2) {
 			t.Errorf("reading %d is %+v", i, r)
 		}
 	}

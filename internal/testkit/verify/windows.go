@@ -20,7 +20,7 @@ type backupCourse struct {
 }
 
 // judge requires one window, but for the times that the manual lets a backup leave out. Those
-// begin and end shortly after a stop of its command, once clocks have been wrong.
+// come shortly after a stop of its command, once clocks have been wrong.
 func (b backupCourse) judge(windows []window) error {
 	if b.beginnings != backupShards {
 		return fmt.Errorf("the logs of %d shards began %d times", backupShards, b.beginnings)
@@ -30,11 +30,19 @@ func (b backupCourse) judge(windows []window) error {
 	}
 	for i, next := range windows[1:] {
 		hole := window{windows[i].To, next.From}
-		if b.firstWrongClock.IsZero() || b.firstWrongClock.After(hole.To) || !b.stoppedShortlyBefore(hole.From) || !b.stoppedShortlyBefore(hole.To) {
+		if b.firstWrongClock.IsZero() || b.firstWrongClock.After(hole.To) || !b.awayThrough(hole) {
 			return fmt.Errorf("it lacks the times from %v to %v", hole.From, hole.To)
 		}
 	}
 	return nil
+}
+
+// awayThrough reports whether every time in w came shortly after a stop.
+func (b backupCourse) awayThrough(w window) bool {
+	afterALife := func(stop time.Time) bool {
+		return stop.After(w.From) && stop.Before(w.To) && !b.stoppedShortlyBefore(stop)
+	}
+	return b.stoppedShortlyBefore(w.From) && b.stoppedShortlyBefore(w.To) && !slices.ContainsFunc(b.stops, afterALife)
 }
 
 func (b backupCourse) stoppedShortlyBefore(t time.Time) bool {

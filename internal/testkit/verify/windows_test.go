@@ -21,6 +21,7 @@ func TestOnlyAStopUnderWrongClocksExcusesAHoleInTheWindows(t *testing.T) {
 		"stops at other times":      {backupCourse{at(50), []time.Time{at(84), at(104)}, 2}, holed, false},
 		"a hole that goes on":       {backupCourse{at(90), []time.Time{at(93)}, 2}, []window{{at(1), at(100)}, {at(109), at(200)}}, false},
 		"a stop within the hole":    {backupCourse{at(90), []time.Time{at(102)}, 2}, holed, false},
+		"a hole between two stops":  {backupCourse{at(90), []time.Time{at(93), at(155)}, 2}, []window{{at(1), at(100)}, {at(160), at(200)}}, false},
 		"a log that began again":    {backupCourse{at(90), []time.Time{at(93)}, 3}, holed, false},
 	} {
 		if err := c.course.judge(c.windows); (err == nil) != c.right {
