@@ -16,6 +16,21 @@ type idle struct {
 	health.UnimplementedHealthServer
 	cluster string
 	delay   time.Duration
+	// opens is when it stops closing the connections that it accepts.
+	opens time.Time
+}
+
+type turningAway struct {
+	net.Listener
+	until time.Time
+}
+
+func (l turningAway) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err == nil && time.Now().Before(l.until) {
+		err = conn.Close()
+	}
+	return conn, err
 }
 
 func (n idle) Check(ctx context.Context, _ *health.HealthCheckRequest) (*health.HealthCheckResponse, error) {
@@ -30,7 +45,7 @@ func (n idle) serve(t *testing.T) string {
 	}
 	s := rpc.NewServer(nil)
 	health.RegisterHealthServer(s, n)
-	go func() { _ = s.Serve(listener) }()
+	go func() { _ = s.Serve(turningAway{listener, n.opens}) }()
 	t.Cleanup(s.Stop)
 	return listener.Addr().String()
 }
@@ -43,5 +58,14 @@ func TestInAnOutageAMemberIsChosenOverANodeThatWaitsToJoin(t *testing.T) {
 		if best, _ := hearOut(t.Context(), pool, []string{nodes[0].serve(t), nodes[1].serve(t)}, ""); best.cluster != "a" {
 			t.Errorf("of %+v the choice was %+v", nodes, best)
 		}
+	}
+}
+
+func TestACommandThatHasReachedANodeOutlastsProbesThatAreTurnedAway(t *testing.T) {
+	node := idle{cluster: "a", opens: time.Now().Add(300 * time.Millisecond)}
+	c := &cluster{timeout: time.Minute}
+	c.addrs.list = []string{node.serve(t), node.serve(t)}
+	if err := c.checkAllIn(t.Context(), "a"); err != nil {
+		t.Error(err)
 	}
 }

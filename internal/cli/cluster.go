@@ -99,7 +99,12 @@ func (c *cluster) checkAllIn(ctx context.Context, reached string) error {
 	defer pool.Close()
 	ctx, cancel := context.WithTimeout(ctx, c.timeout+2*betterNodeWait)
 	defer cancel()
-	best := c.awaitNode(ctx, pool, c.addrs.list)
+	deadline, best := time.Now().Add(c.timeout), c.awaitNode(ctx, pool, c.addrs.list)
+	// One node at least is there, but those that cannot serve turn new connections away at first.
+	for status.Code(best.err) == codes.Unavailable && time.Now().Before(deadline) && ctx.Err() == nil {
+		time.Sleep(betterNodeWait / 10)
+		best = c.awaitNode(ctx, pool, c.addrs.list)
+	}
 	if best.cluster != "" && best.cluster != reached {
 		return fmt.Errorf("%s is in cluster %s, and another address in %s: correct --addr", best.addr, best.cluster, reached)
 	}

@@ -42,6 +42,8 @@ An independent test of that change, by a model, found two lists that were refuse
 
 The health check first sent a header for each address. A reader, a model, noted that 90 of them come close to the number that some proxies allow, so they now share one (`TestAllAddressesTakeOneHeader`). No proxy was seen to refuse them.
 
+A rerun of an older case, by a model, found a regression. During an outage, 6 of 480 runs of `put` with two addresses failed at once, where they should have waited. Nodes that cannot serve turn a new connection away at first, and the check gave up if that happened at every address. It now tries again until the timeout (`TestACommandThatHasReachedANodeOutlastsProbesThatAreTurnedAway`).
+
 ## Still open: `old-address-counts-against`
 
 To a command, a moved node's old address looks exactly like the address of another cluster's node that is down. So no change to the command alone can accept the first and refuse the second.
