@@ -29,7 +29,7 @@ The backup that CI had kept now has one window, with no change to it or to the c
 The same test found two more faults in the readings:
 
 - They ended with each attempt to save. While the storage was away, clocks that were set back and put right went unseen, and a restore had a write from 16 s after its moment. Readings now have a goroutine of their own, and outlast a failed attempt.
-- An answer that was handled after a pause of the follower was taken for a present one. With right clocks, a pause of 20 s made a restore 22 s early. An answer that is later than 300 ms is now dropped. No unit test pauses a process, so only the tester's script shows this one.
+- An answer that was handled after a pause of the follower was taken for a present one. With right clocks, a pause of 20 s made a restore 22 s early. An answer that is later than 300 ms is now dropped. No unit test pauses a process, so only that independent test shows this one.
 
 Stressing this fix found [a late cut](a-cut-before-a-leap-was-late.md) too.
 
@@ -39,4 +39,4 @@ Stressing this fix found [a late cut](a-cut-before-a-leap-was-late.md) too.
 
 ## Tests
 
-`TestOnlyTimesWhoseCutsMayBeFarTooEarlyAreVague`, `TestEveryTimeThatAFollowerWatchedCanBeRestored`, `TestAFollowerReadsTheClocksWhileItCanSaveNothing` and `TestWhenAMarkWas` in `internal/ops/backup`. Each fails without the fix, as does `TestANodeThatMissesAReadingHasNotRestarted`. That readings outlast a failed attempt is shown only by the tester's script. `TestOnlyAStopUnderWrongClocksExcusesAHoleInTheWindows` shows that the check can fail.
+`TestOnlyTimesWhoseCutsMayBeFarTooEarlyAreVague`, `TestEveryTimeThatAFollowerWatchedCanBeRestored`, `TestAFollowerReadsTheClocksWhileItCanSaveNothing` and `TestWhenAMarkWas` in `internal/ops/backup`. Each fails without the fix, as does `TestANodeThatMissesAReadingHasNotRestarted`. That readings outlast a failed attempt is shown only by that independent test. `TestOnlyAStopUnderWrongClocksExcusesAHoleInTheWindows` shows that the check can fail.
