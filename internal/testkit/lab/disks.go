@@ -29,7 +29,7 @@ func (l *Lab) CopyDiskTo(ctx context.Context, id NodeID, to string) error {
 		if err := errors.Join(os.RemoveAll(to), n.signal(syscall.SIGSTOP)); err != nil {
 			return err
 		}
-		if err := n.await(ctx, Paused, Dead); err != nil {
+		if err := n.awaitStill(ctx); err != nil {
 			return err
 		}
 		return os.CopyFS(to, os.DirFS(n.Dir))

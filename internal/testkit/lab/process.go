@@ -115,6 +115,31 @@ func (n Node) await(ctx context.Context, want ...State) error {
 	})
 }
 
+// awaitStill returns once the node is dead or all its threads have stopped. It is Paused as
+// soon as its first thread has, but the others still finish the system calls that they are in.
+func (n Node) awaitStill(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, processTimeout)
+	defer cancel()
+	return poll(ctx, pollEvery, func() (string, error) {
+		pid, state, err := n.Process()
+		if err != nil || state == Dead {
+			return "", err
+		}
+		if !allStopped(pid) {
+			return fmt.Sprintf("node %d has a thread that has not stopped", n.ID), nil
+		}
+		return "", nil
+	})
+}
+
+func allStopped(pid int) bool {
+	threads, err := procfs.AllThreads(pid)
+	return err == nil && !slices.ContainsFunc(threads, func(thread procfs.Proc) bool {
+		stat, err := thread.Stat()
+		return err != nil || stat.State != "T"
+	})
+}
+
 // awaitIfDying returns once a running node has answered or ended, and with an error after dyingGrace.
 // A process that has been killed keeps its lock while the kernel takes it apart.
 func (n Node) awaitIfDying(ctx context.Context) error {
