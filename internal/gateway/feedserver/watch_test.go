@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -98,6 +99,8 @@ func watchOf(key byte, cursor string) *api.FeedRequest {
 }
 
 func TestWatchesShareAFeedAndEachGetsItsOwnChangesOnce(t *testing.T) {
+	// In Go 1.26, a bubble's timers share one context of the race detector, which crashes if two threads fire them at once.
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		r, random := newTicking(), rand.New(rand.NewPCG(1, 2))
 		ctx, cancel := context.WithCancel(t.Context())
