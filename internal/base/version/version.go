@@ -12,7 +12,7 @@ package version
 import "fmt"
 
 // Release is the number of this program's release.
-const Release = "0.4"
+const Release = "0.5"
 
 // Cluster is a cluster's version. Release 0.N introduced version N.
 type Cluster uint32
@@ -26,10 +26,12 @@ const (
 	V3 Cluster = 3
 	// V4 is what release 0.4 speaks once the upgrade to it is final.
 	V4 Cluster = 4
+	// V5 is what release 0.5 speaks once the upgrade to it is final.
+	V5 Cluster = 5
 
 	// Oldest and Latest bound the versions at which this program can be a member.
 	Oldest = V2
-	Latest = V4
+	Latest = V5
 )
 
 // Release returns the number of the release that introduced v.

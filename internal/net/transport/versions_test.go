@@ -47,7 +47,7 @@ func TestRaisingTheFloorEndsAndRefusesFramesFromThePreviousRelease(t *testing.T)
 	if _, err := conn.Receive(nil, 0); err == nil || len(b.frames) > 0 {
 		t.Errorf("the connection stayed open (%v), or delivered %d more frames", err, len(b.frames))
 	}
-	if _, answer := callAsPrevious(t, a, b); !strings.Contains(answer, "speaks wire versions 3 to 4, and the caller 2 to 2") {
+	if _, answer := callAsPrevious(t, a, b); !strings.Contains(answer, "speaks wire versions 3 to 5, and the caller 2 to 2") {
 		t.Errorf("a new connection got %q", answer)
 	}
 }

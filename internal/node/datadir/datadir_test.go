@@ -192,7 +192,7 @@ func TestProcessIDsRiseWhateverTheClock(t *testing.T) {
 func TestRefusals(t *testing.T) {
 	for _, c := range []struct{ name, script, region, want string }{
 		{"foreign files", "rm -r ./*; echo mine > notes.txt", "east", `"notes.txt"`},
-		{"later format", "echo leasekeeper 5 | tee identity > identity.spare", "east", "format 5"},
+		{"later format", "echo leasekeeper 6 | tee identity > identity.spare", "east", "format 6"},
 		{"damaged identity", "echo x | tee -a identity >> identity.spare", "east", "damaged"},
 		{"no identity and a damaged spare", "rm identity; echo x >> identity.spare", "east", "damaged"},
 		{"other region", "true", "west", `region "east"`},

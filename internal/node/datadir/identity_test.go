@@ -6,7 +6,7 @@ func TestEitherCopyOfTheIdentityIsEnough(t *testing.T) {
 	opts := options(t.TempDir())
 	visit(t, opts, assign, func(d *Dir) error { return d.MarkOld("the last change", false) })
 	// Each start must mend the file, since the next step harms the other.
-	for _, harm := range []string{"echo x >> $f", ": > $f", "rm $f", "sed 's/^leasekeeper 2/leasekeeper 5/' $f > new; mv new $f"} {
+	for _, harm := range []string{"echo x >> $f", ": > $f", "rm $f", "sed 's/^leasekeeper 2/leasekeeper 6/' $f > new; mv new $f"} {
 		for _, file := range []File{identityFile, spareFile} {
 			shell(t, opts.Path, "f="+string(file)+"; "+harm)
 			if id := visit(t, opts); id.Node != 7 || id.Copied || id.Old != "the last change" {

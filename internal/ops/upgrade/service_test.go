@@ -77,10 +77,10 @@ func (c *cluster) write(change func()) error {
 
 // checkSafe is the promise of the package: no format is on while a member could run the previous release.
 func (c *cluster) checkSafe() {
-	on := c.stored == version.V4 || slices.ContainsFunc(c.machines, func(m *machine) bool { return m.gate.Active() == version.V4 })
+	on := c.stored == version.Latest || slices.ContainsFunc(c.machines, func(m *machine) bool { return m.gate.Active() == version.Latest })
 	for _, m := range c.machines {
-		if on && m.record.Staying() && m.gate.Stage().Floor != version.V4 {
-			c.t.Errorf("version 4 is on, and node %d has not raised its floor", m.record.ID)
+		if on && m.record.Staying() && m.gate.Stage().Floor != version.Latest {
+			c.t.Errorf("the latest version is on, and node %d has not raised its floor", m.record.ID)
 		}
 	}
 }
@@ -150,8 +150,8 @@ func TestWhichNodesBlockFinalizing(t *testing.T) {
 		blocker string
 	}{
 		{"none", func(*machine) {}, ""},
-		{"the previous release", func(m *machine) { m.previous = true }, "node 3 runs release 0.2: restart it on release 0.4"},
-		{"release 0.3", func(m *machine) { m.third = true }, "node 3 runs release 0.3: restart it on release 0.4"},
+		{"the previous release", func(m *machine) { m.previous = true }, "node 3 runs release 0.2: restart it on release 0.5"},
+		{"release 0.3", func(m *machine) { m.third = true }, "node 3 runs release 0.3: restart it on release 0.5"},
 		{"release 0.3, leaving", func(m *machine) { m.third, m.record.Marks = true, leaving }, "runs release 0.3, and still has replicas"},
 		{"release 0.3, having left", func(m *machine) { m.third, m.record.Marks, m.replicas = true, leaving, 0 }, ""},
 		{"the previous release with no replicas", func(m *machine) { m.previous, m.replicas = true, 0 }, "restart it"},
@@ -189,12 +189,12 @@ func TestACrashAtAnyMomentOfFinalizingIsSafeAndARepeatFinishes(t *testing.T) {
 		t.Run(fmt.Sprint(crashAt), func(t *testing.T) {
 			c := newCluster(t)
 			c.crashAt = crashAt
-			if report, _ := c.finalize(); report.GetVersion() == 4 && c.stored != version.V4 {
+			if report, _ := c.finalize(); report.GetVersion() == uint32(version.Latest) && c.stored != version.Latest {
 				t.Errorf("the report is %v, and the version is not stored", report)
 			}
 			c.crashAt = 0
 			report, err := c.finalize()
-			if err != nil || report.Version != 4 || slices.ContainsFunc(c.machines, func(m *machine) bool { return m.gate.Active() != version.V4 }) {
+			if err != nil || report.Version != uint32(version.Latest) || slices.ContainsFunc(c.machines, func(m *machine) bool { return m.gate.Active() != version.Latest }) {
 				t.Errorf("the repeat gave %v, %v", report, err)
 			}
 		})
@@ -216,10 +216,10 @@ func TestANodeThatJoinsDuringFinalizingIsCheckedToo(t *testing.T) {
 func TestFinalizingStoresAVersionThatOnlyTheNodesRemember(t *testing.T) {
 	c := newCluster(t)
 	for _, m := range c.machines {
-		m.gate.Raise(version.V4)
+		m.gate.Raise(version.Latest)
 	}
 	c.machines[4].down = true
-	if report, err := c.finalize(); err != nil || report.Version != 4 || c.stored != version.V4 {
+	if report, err := c.finalize(); err != nil || report.Version != uint32(version.Latest) || c.stored != version.Latest {
 		t.Errorf("the report is %v, %v, and version %d is stored", report, err, c.stored)
 	}
 }
@@ -239,7 +239,7 @@ func TestAnUpgradeIsNotFinalUntilEveryReplicaKnowsItsVoters(t *testing.T) {
 	expect := func(want ...string) {
 		t.Helper()
 		report, err := c.finalize()
-		if err != nil || report.Version != 4 || !slices.EqualFunc(report.Blockers, want, strings.Contains) {
+		if err != nil || report.Version != uint32(version.Latest) || !slices.EqualFunc(report.Blockers, want, strings.Contains) {
 			t.Errorf("the report is %v, %v", report, err)
 		}
 	}
