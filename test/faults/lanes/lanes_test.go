@@ -176,3 +176,22 @@ func TestTheSuitePassesOnlyIfEveryTestRanAndNoneFailed(t *testing.T) {
 		})
 	}
 }
+
+func TestEveryKindOfTestIsInExactlyOnePart(t *testing.T) {
+	for need := range machine << 1 {
+		if kind := need.strictest(); slices.Contains(parts["solo"], kind) == slices.Contains(parts["shared"], kind) {
+			t.Errorf("%v tests would run twice or never", kind)
+		}
+	}
+}
+
+func TestNoiseCoversOnlyAJobsOwnTime(t *testing.T) {
+	began := time.Now()
+	var h host
+	for i, withheld := range []float64{0, 50, 50, 53, 53} {
+		h.readings = append(h.readings, reading{began.Add(time.Duration(i) * time.Second), withheld, time.Duration(10-i) * time.Millisecond})
+	}
+	if got, want := h.since(1), (noise{1, 3, 7 * time.Millisecond, 8 * time.Millisecond}); got != want {
+		t.Errorf("%v, want: %v", got, want)
+	}
+}

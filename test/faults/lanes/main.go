@@ -6,13 +6,17 @@
 // where and when it runs. These are the kinds, in the order in which they run:
 //
 //	no directive      a narrow lane, beside other such tests
-//	//lanes:quiet     half of the cores and nothing beside it, if a slow sync could fail it
+//	//lanes:quiet     half of the cores and the whole disk, if a slow sync could fail it
 //	//lanes:machine   every core, and nothing beside it
 //	t.Parallel()      every core, shared with the other parallel tests
 //	//lanes:wide      half of the cores, beside another such test
-//	//lanes:disk      half of the cores and nothing beside it, for a test that writes in bulk
+//	//lanes:disk      half of the cores and the whole disk, for a test that writes in bulk
 //
-// It fails unless every test that go test lists has run to its end.
+// The quiet tests and the bulk writers are the solo part of the suite. They need the disk to
+// themselves and only half of the cores, so .ci/run gives the other half to steps that need no disk.
+//
+// It fails unless every test that go test lists has run to its end. Beside each failure it
+// reports how much CPU the host withheld meanwhile, and how long the disk took to sync.
 package main
 
 import (
@@ -38,6 +42,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 )
@@ -68,6 +73,7 @@ var (
 	laneCount    = flag.Int("lanes", 0, fmt.Sprintf("how many small tests that judge time run at once (default %d with %d cores or more, and otherwise 1)", defaultLanes, leastCoresForLanes))
 	pattern      = flag.String("run", "", "run only the top-level tests that match this `regexp`")
 	failuresPath = flag.String("failures", "", "write what led to each failure to this `file` (default standard error)")
+	partName     = flag.String("part", "all", "run only this part: solo (the quiet tests and the bulk writers), shared (the others) or all")
 	planOnly     = flag.Bool("n", false, "print the plan, and run no test")
 )
 
@@ -101,6 +107,10 @@ func run(ctx context.Context) error {
 	if *laneCount < 0 || *laneCount > len(cpus) {
 		return fmt.Errorf("-lanes must be from 1 to the number of cores, which is %d", len(cpus))
 	}
+	part, ok := parts[*partName]
+	if !ok {
+		return fmt.Errorf("-part is %q, and must be solo, shared or all", *partName)
+	}
 	tests, err := listTests(ctx)
 	if err != nil {
 		return err
@@ -109,6 +119,7 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	tests = slices.DeleteFunc(tests, func(test string) bool { return !slices.Contains(part, needsOf[test].strictest()) })
 	jobs := plan(tests, needsOf, readSeconds(recordedSeconds))
 	if *planOnly {
 		for _, j := range jobs {
@@ -126,12 +137,16 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	probing, stopProbing := context.WithCancel(ctx)
+	var probe errgroup.Group
+	probe.Go(func() error { return s.host.probe(probing, filepath.Join(dir, "probe")) })
 	runInLanes(jobs, cpus, *laneCount, func(j job, l lane) {
 		if ctx.Err() == nil {
 			s.run(j, l)
 		}
 	})
-	return s.report()
+	stopProbing()
+	return errors.Join(probe.Wait(), s.report())
 }
 
 func allowedCPUs() ([]uint64, error) {
@@ -161,6 +176,7 @@ type suite struct {
 	binary, testProgram string
 	machineCores        int
 	began               time.Time
+	host                host
 
 	// mu guards results, and keeps one job's output from falling into another's.
 	mu      sync.Mutex
@@ -205,15 +221,20 @@ func (s *suite) run(j job, l lane) {
 	cmd.Stderr = cmd.Stdout
 
 	s.say("%s starts on cores %v\n", name, l)
+	first := s.host.next()
 	err := cmd.Run()
+	noise := s.host.since(first)
 	if l.only {
-		s.say("%s has ended\n", name)
+		s.say("%s has ended. %v\n", name, noise)
 	} else {
-		s.say("%s has ended, on cores %v:\n%s", name, l, &output)
+		s.say("%s has ended, on cores %v. %v\n%s", name, l, noise, &output)
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.results.add(output.String(), err)
+	for _, test := range j.tests {
+		s.results.tests[test].noise = noise
+	}
 }
 
 func (s *suite) say(format string, args ...any) {

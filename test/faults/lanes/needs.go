@@ -22,9 +22,9 @@ const (
 	// wide tests get half of the machine, since a narrow lane could not carry them.
 	wide
 	// disk tests write in bulk, which can hold up every sync on the machine for seconds.
-	// They get half of the machine, and run last, with nothing beside them.
+	// They get half of the cores, and run last, with the disk to themselves.
 	disk
-	// quiet tests have little margin for a slow sync. They get half of the machine, while the other half idles.
+	// quiet tests have little margin for a slow sync. They get half of the cores, and the disk to themselves.
 	quiet
 	// machine tests run with nothing beside them, on every core.
 	machine
@@ -33,6 +33,12 @@ const (
 const directivePrefix = "//lanes:"
 
 var directives = map[string]needs{"wide": wide, "disk": disk, "quiet": quiet, "machine": machine}
+
+var (
+	soloPart   = []needs{quiet, disk}
+	sharedPart = []needs{small, parallel, wide, machine}
+	parts      = map[string][]needs{"solo": soloPart, "shared": sharedPart, "all": slices.Concat(soloPart, sharedPart)}
+)
 
 // has reports whether n has any of need.
 func (n needs) has(need needs) bool { return n&need != 0 }

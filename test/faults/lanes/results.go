@@ -30,6 +30,7 @@ type outcome struct {
 	// verdict is PASS, FAIL or SKIP, or empty if the test did not run to its end.
 	verdict string
 	seconds float64
+	noise   noise
 	lines   []string
 	// tail is how many of the lines follow the first line of the last message.
 	tail int
@@ -120,7 +121,7 @@ func (r *results) repeatFailures(w io.Writer) {
 	for _, test := range r.longestFirst() {
 		switch o := r.tests[test]; o.verdict {
 		case "FAIL":
-			repeat(test+" failed:", o.lines)
+			repeat(fmt.Sprint(test, " failed. ", o.noise), o.lines)
 		case "":
 			fmt.Fprintln(w, test, "did not finish")
 		}
