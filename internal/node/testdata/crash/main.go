@@ -2,7 +2,7 @@
 // release 0.2 after SIGKILL or SIGTERM, and a record of what they had answered. It builds
 // only in a checkout of that release, so that the ledger's keys are that release's too.
 //
-// Store a cluster in this way for each release. The nodes listen on ports 32610 to 32627, which no test
+// Later releases are stored by the program in testdata/books. The nodes listen on ports 32610 to 32627, which no test
 // uses. With -stop before the paths, they end with a clean stop.
 //
 //	git worktree add ../release COMMIT && cp -r internal/node/testdata/crash ../release/
