@@ -3,9 +3,11 @@ package keeper
 import (
 	"math"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
@@ -85,5 +87,29 @@ func TestBalancingComesToRest(t *testing.T) {
 				t.Fatalf("%d leases have made %d moves, and the nodes have %+v", len(leases), moves, nodes)
 			}
 		}
+	})
+}
+
+func TestAfterARegionsReturnEachLeaseMovesOnce(t *testing.T) {
+	first, second := 1, 2
+	if s := newScene(3, 3); CompareByPolicy(s.Desc.ID, s.Preferred, s.Desc.Replicas[0], s.Desc.Replicas[1]) > 0 {
+		first, second = 2, 1
+	}
+	regrouping := func(change func(*scene)) func(*scene) {
+		return func(s *scene) {
+			s.load(0)
+			s.nodes[s.Self.Node].Regrouping = true
+			change(s)
+		}
+	}
+	checkDecisions(t, 3, 3, []decisionCase{
+		{"it goes to the first by policy, though the other has fewer", regrouping(func(s *scene) { s.nodes[second].Work.Leases = 0 }), Move, GoingHome, ranges.NodeID(first)},
+		{"it waits for that one to catch up", regrouping(func(s *scene) { s.lagging = []ranges.ReplicaID{ranges.ReplicaID(first)} }), Wait, TargetLagging, 0},
+		{"but not for one that is silent", regrouping(func(s *scene) { s.quiet(time.Hour, first) }), Move, GoingHome, ranges.NodeID(second)},
+		{"it is not evened out meanwhile", regrouping(func(s *scene) { s.lagging, s.nodes[4].Work.Leases = []ranges.ReplicaID{1, 2}, 0 }), Wait, TargetLagging, 0},
+	})
+	checkDecisions(t, 1, 1, []decisionCase{
+		{"nor is a lease at home", regrouping(func(s *scene) { s.nodes[2].Work.Leases = 0 }), Wait, AtHome, 0},
+		{"but a busy node still gets relief", regrouping(func(s *scene) { s.load(500, 8000, 1000) }), Move, Balancing, 2},
 	})
 }

@@ -79,7 +79,7 @@ type lackRank struct {
 	// ping means that it waits for a ping, and not for entries. Those go first, since a follower
 	// that does not know its leader campaigns, and cannot tell clients where to go.
 	ping bool
-	// homeward means that the lease waits to move to the follower's region. Those go next, and
+	// homeward means that the lease waits to move home to the follower. Those go next, and
 	// the busiest of them first, since each move takes load off this node.
 	homeward bool
 	load     float64
@@ -148,7 +148,8 @@ func (r *Replica) queueLack(follower ranges.ReplicaID, rank lackRank) bool {
 		return false
 	}
 	member, preferred := r.Member(follower), r.Set.placement.Preferred(r.State.Desc)
-	rank.homeward = keeper.Preference(preferred, member.Region) < keeper.Preference(preferred, r.Member(r.Self).Region)
+	rank.homeward = keeper.Preference(preferred, member.Region) < keeper.Preference(preferred, r.Member(r.Self).Region) &&
+		keeper.FirstAtHome(r.State.Desc, preferred, member, r.Set.schedule.nodes)
 	rank.load = r.Keeping.load.Rate()
 	k := &lack{replica: r, leaderState: r.LeaderState, follower: follower, link: r.Set.Peers.Links.Find(member.Node), lackRank: rank}
 	f.lacking = append(f.lacking, k)
