@@ -168,6 +168,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [outside-check](outside-check.md) | The same for transfers, holds, feeds, restores and upgrades, which found three wrong answers, and a second check after their fixes |
 | [planted-bugs](planted-bugs.md) | Safety rules removed one at a time, and which check noticed |
 | [checking-ledger-answers](checking-ledger-answers.md) | Checking every answer of the ledger workload |
+| [marketplace-workload](marketplace-workload.md) | Checking every answer when posts are payments, and keeping one merchant's backlog from delaying others |
 | [workload-accounts](workload-accounts.md) | Keeping the workload off real merchants' keys |
 | [first-release-figures](first-release-figures.md) | What the first release measured: failover, etcd, large inputs and planned work |
 | [lab-faults](lab-faults.md) | How the lab delays links and sets faults |

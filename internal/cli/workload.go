@@ -103,14 +103,17 @@ func newWorkloadLedgerCommand() *cobra.Command {
 
 Arrivals are Poisson, and a wait runs from a request's scheduled time to its final
 answer. Profile day is 70% balance, 20% post and 10% list, over merchants chosen
-by Zipf 0.99. Night is 25%, 70% and 5%, nearly flat. Afterwards, or at Ctrl-C, each
-merchant that was touched is reconciled. Exits 1 on any wrong answer or failed
-request.
+by Zipf 0.99. Night is 25%, 70% and 5%, nearly flat. Marketplace is day with a
+payment for each post: 60% transfers, 30% holds and captures with a fee, and 10%
+transfers across regions. Afterwards, or at Ctrl-C, each merchant that was touched
+is reconciled. Exits 1 on any wrong answer or failed request.
 
 It never touches a real merchant's keys. It keeps accounts of its own in the same
 ranges, such as east/{00000042~load/{00000042}, and leaves them there. It does use
 the cluster's CPU and disk, so --addr or --dir must be on the command line. No other
-run may use the same merchants meanwhile, unless all have --shared.
+run may use the same merchants meanwhile, unless all have --shared. Marketplace first
+opens its accounts in XTS, the currency for tests. They then show in listings, trial
+balances and the feed, so keep that profile off a cluster whose books are read.
 
 To use several load machines, give each the same --rate and --seed and its own
 --shard, and pass their --json results to 'workload merge'.`,
@@ -121,7 +124,7 @@ To use several load machines, give each the same --rate and --seed and its own
 	target := addLedgerTargetFlags(cmd)
 	var cfg workload.Config
 	flags := cmd.Flags()
-	profile := flags.String("profile", workload.Day.Name, "day or night")
+	profile := flags.String("profile", workload.Day.Name, "day, night or marketplace")
 	save := flags.String("save", "", "write the acknowledged posts to this new file, for 'workload check'")
 	clients := flags.Int("clients", 1, "how many clients share the requests, each with its own connections")
 	flags.IntVar(&cfg.Merchants, "merchants", 0, "how many merchants there are (default with --dir: the lab's)")

@@ -16,6 +16,7 @@ type account struct {
 
 	mu      sync.Mutex // guards the rest, and is never held across a call
 	history history
+	replay  replay
 	postings
 	unknown []uint32 // posts that got no answer
 }
@@ -26,9 +27,11 @@ type postings struct {
 	// with no floor, which shows that the decline was final.
 	declined uint32
 	// sample is an acknowledged post of any age, kept to be repeated.
-	sample  uint32
-	receipt ledger.Receipt
-	posts   tally // the acknowledged ones
+	sample uint32
+	// untouched means that the account has only been opened.
+	untouched bool
+	receipt   ledger.Receipt
+	posts     tally // the acknowledged ones
 }
 
 // resting is an account that nobody is using. It has no pointers, and fits the
@@ -41,9 +44,9 @@ type resting struct {
 
 // accounts has every merchant that a run has touched. It is safe for concurrent use.
 type accounts struct {
-	// shared is Config.Shared.
-	shared  bool
-	stripes [256]stripe
+	// Others may post to the accounts with numbers from sharedFrom on.
+	sharedFrom uint32
+	stripes    [256]stripe
 }
 
 type stripe struct {
@@ -62,46 +65,62 @@ func (as *accounts) lock(number uint32) *stripe {
 	return s
 }
 
+// startAt says where the history of an account stands, before its first use.
+func (as *accounts) startAt(m ledger.Merchant, p point) {
+	s := as.lock(m.Number)
+	defer s.mu.Unlock()
+	s.resting[m.Number] = resting{bounds{seen: true, latest: p, minStart: p.place, maxStart: p.place}, postings{untouched: true}}
+}
+
 // use calls do with m's account, which others may be using too.
 func (as *accounts) use(m ledger.Merchant, do func(*account) error) error {
+	a := as.acquire(m)
+	defer as.release(a)
+	return do(a)
+}
+
+func (as *accounts) acquire(m ledger.Merchant) *account {
 	s := as.lock(m.Number)
+	defer s.mu.Unlock()
 	a := s.open[m.Number]
 	if a == nil {
 		r := s.resting[m.Number]
 		a = &account{merchant: m, history: resumeHistory(r.bounds), postings: r.postings}
-		a.history.shared = as.shared
+		a.history.shared, a.untouched = m.Number >= as.sharedFrom, false
 		s.open[m.Number] = a
 		delete(s.resting, m.Number)
 	}
 	a.users++
-	s.mu.Unlock()
+	return a
+}
 
-	err := do(a)
-
-	s.mu.Lock()
+func (as *accounts) release(a *account) {
+	s := as.lock(a.merchant.Number)
 	defer s.mu.Unlock()
 	if a.users--; a.users == 0 && len(a.unknown) == 0 {
-		s.resting[m.Number] = resting{a.history.bounds, a.postings}
-		delete(s.open, m.Number)
+		s.resting[a.merchant.Number] = resting{a.history.bounds, a.postings}
+		delete(s.open, a.merchant.Number)
 	}
-	return err
 }
 
 func (as *accounts) count() (n int64) {
-	for i := range uint32(len(as.stripes)) {
-		s := as.lock(i)
-		n += int64(len(s.open) + len(s.resting))
-		s.mu.Unlock()
+	for range as.numbers() {
+		n++
 	}
 	return n
 }
 
-// numbers yields each merchant's number. The caller may use the accounts meanwhile.
+// numbers yields the number of each merchant that has been used. The caller may use the accounts meanwhile.
 func (as *accounts) numbers() iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
 		for i := range uint32(len(as.stripes)) {
 			s := as.lock(i)
-			numbers := slices.AppendSeq(slices.Collect(maps.Keys(s.open)), maps.Keys(s.resting))
+			numbers := slices.Collect(maps.Keys(s.open))
+			for number, r := range s.resting {
+				if !r.untouched {
+					numbers = append(numbers, number)
+				}
+			}
 			s.mu.Unlock()
 			for _, number := range numbers {
 				if !yield(number) {
@@ -112,7 +131,7 @@ func (as *accounts) numbers() iter.Seq[uint32] {
 	}
 }
 
-// unsettled returns, once the traffic has ended, the accounts that have posts of
+// unsettled returns, once the traffic has ended, the accounts that have posts or legs of
 // unknown outcome. No others stay open.
 func (as *accounts) unsettled() (all []*account) {
 	for i := range uint32(len(as.stripes)) {

@@ -39,14 +39,21 @@ type caller struct {
 	ledger Ledger
 	id     runID
 	saved  *savedPosts
+	// market is nil, and the rest is unused, unless the profile has payments.
+	market   *market
+	cfg      Config
+	accounts *accounts
 }
 
 func (c *caller) call(ctx context.Context, a *account, act action, limit int) error {
 	switch act {
 	case readBalance:
-		return a.read(func() (int64, error) { return c.ledger.Balance(ctx, a.merchant) })
+		return c.read(a, func() (point, error) {
+			balance, err := c.ledger.Balance(ctx, a.merchant)
+			return point{place: unplaced, balance: balance}, err
+		})
 	case readList:
-		return a.read(func() (int64, error) { return c.list(ctx, a.merchant, limit) })
+		return c.read(a, func() (point, error) { return c.list(ctx, a.merchant, limit) })
 	case postBelowFloor:
 		return c.postDeclined(ctx, a)
 	case postRepeat, postConflict:
@@ -55,14 +62,23 @@ func (c *caller) call(ctx context.Context, a *account, act action, limit int) er
 	return c.postNew(ctx, a, act)
 }
 
-// read judges the balance that fetch finds.
-func (a *account) read(fetch func() (int64, error)) error {
+// read judges the balance that fetch finds. Its place is the number of the latest entry, or unplaced.
+func (c *caller) read(a *account, fetch func() (point, error)) error {
+	if c.market != nil {
+		x := new(exchange)
+		a.begin(x)
+		shown, err := fetch()
+		if err != nil {
+			return errors.Join(a.end(x, nil), err)
+		}
+		return a.end(x, new(shown))
+	}
 	var r request
 	a.mu.Lock()
 	a.history.begin(&r)
 	a.mu.Unlock()
 
-	balance, err := fetch()
+	shown, err := fetch()
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -70,33 +86,33 @@ func (a *account) read(fetch func() (int64, error)) error {
 	if err != nil {
 		return err
 	}
-	return wrongIf(a.history.read(&r, balance))
+	return wrongIf(a.history.read(&r, shown.balance))
 }
 
 // list returns the balance after the newest entry, having checked that the
 // entries are an unbroken chain that ends there.
-func (c *caller) list(ctx context.Context, m ledger.Merchant, limit int) (int64, error) {
+func (c *caller) list(ctx context.Context, m ledger.Merchant, limit int) (point, error) {
 	entries, err := c.ledger.List(ctx, m, limit)
 	if err != nil || len(entries) == 0 {
-		return 0, err
+		return point{}, err
 	}
 	seq, balance := entries[0].Seq, entries[0].Balance
 	if int64(len(entries)) != min(int64(limit), seq) {
-		return 0, wrong("a list of the latest %d of %d entries has %d", limit, seq, len(entries))
+		return point{}, wrong("a list of the latest %d of %d entries has %d", limit, seq, len(entries))
 	}
 	for _, e := range entries {
 		if e.Seq != seq || e.Balance != balance {
-			return 0, wrong("a list has entry %d with balance %d where entry %d with balance %d belongs", e.Seq, e.Balance, seq, balance)
+			return point{}, wrong("a list has entry %d with balance %d where entry %d with balance %d belongs", e.Seq, e.Balance, seq, balance)
 		}
 		if !intact(m, e) {
-			return 0, wrong("listed entry %d (%q) is not what was posted", e.Seq, e.ID)
+			return point{}, wrong("listed entry %d (%q) is not what was posted", e.Seq, e.ID)
 		}
 		seq, balance = seq-1, balance-e.Amount
 	}
 	if seq == 0 && balance != 0 {
-		return 0, wrong("a list starts from balance %d, not 0", balance)
+		return point{}, wrong("a list starts from balance %d, not 0", balance)
 	}
-	return entries[0].Balance, nil
+	return point{place: entries[0].Seq, balance: entries[0].Balance}, nil
 }
 
 // unusedID returns the number of a post that has not been made. a.mu is held.
@@ -106,6 +122,13 @@ func (a *account) unusedID() uint32 {
 }
 
 func (c *caller) postNew(ctx context.Context, a *account, act action) error {
+	var floor *int64
+	if act == postAboveFloor {
+		floor = &lowFloor
+	}
+	if c.market != nil {
+		return c.payNew(ctx, a, floor)
+	}
 	var r request
 	a.mu.Lock()
 	n := a.unusedID()
@@ -114,9 +137,7 @@ func (c *caller) postNew(ctx context.Context, a *account, act action) error {
 	a.mu.Unlock()
 
 	p := c.id.posting(a.merchant, n)
-	if act == postAboveFloor {
-		p.Floor = &lowFloor
-	}
+	p.Floor = floor
 	receipt, err := c.ledger.Post(ctx, a.merchant, p)
 	if err == nil {
 		c.saved.add(a.merchant, p.ID, receipt)
@@ -137,15 +158,35 @@ func (c *caller) postNew(ctx context.Context, a *account, act action) error {
 		return err
 	}
 	a.posts.add(p.ID, receipt.Seq, receipt.Balance)
+	a.offerSample(n, receipt)
+	return wrongIf(a.history.posted(&r, p.Amount, receipt.Balance))
+}
+
+// offerSample may keep a post that has just been counted, to be repeated. a.mu is held.
+func (a *account) offerSample(n uint32, receipt ledger.Receipt) {
 	// Short of a uniform choice, so that fresh posts are repeated as well as old ones.
 	if rand.Int64N(min(a.posts.count, 1000)) == 0 {
 		a.sample, a.receipt = n, receipt
 	}
-	return wrongIf(a.history.posted(&r, p.Amount, receipt.Balance))
+}
+
+// send sends m's nth post or payment, with other content if altered, where no new entry is expected.
+func (c *caller) send(ctx context.Context, m ledger.Merchant, n uint32, floor *int64, altered bool) (id string, _ ledger.Receipt, _ error) {
+	if c.market != nil {
+		receipt, err := c.payAgain(ctx, m, n, floor, altered)
+		return c.id.nth(n, m.Number), receipt, err
+	}
+	p := c.id.posting(m, n)
+	if p.Floor = floor; altered {
+		p.Data = p.Data[1:]
+	}
+	receipt, err := c.ledger.Post(ctx, m, p)
+	return p.ID, receipt, err
 }
 
 func refused(err error) bool {
-	return errors.Is(err, ledger.ErrDeclined) || errors.Is(err, ledger.ErrConflict)
+	return errors.Is(err, ledger.ErrDeclined) || errors.Is(err, ledger.ErrConflict) ||
+		errors.Is(err, ledger.ErrNoHold) || errors.Is(err, ledger.ErrHoldEnded) || errors.Is(err, ledger.ErrNoAccount)
 }
 
 // turnedAway reports whether the store has promised that a post had no effect.
@@ -158,11 +199,8 @@ func (c *caller) postDeclined(ctx context.Context, a *account) error {
 	n := a.unusedID()
 	a.mu.Unlock()
 
-	p := c.id.posting(a.merchant, n)
-	p.Floor = &highFloor
-	_, err := c.ledger.Post(ctx, a.merchant, p)
-	if !errors.Is(err, ledger.ErrDeclined) {
-		return unexpected(err, "post %q would break its floor and was not declined", p.ID)
+	if id, _, err := c.send(ctx, a.merchant, n, &highFloor, false); !errors.Is(err, ledger.ErrDeclined) {
+		return unexpected(err, "post %q would break its floor and was not declined", id)
 	}
 	a.mu.Lock()
 	a.declined = n
@@ -180,23 +218,18 @@ func (c *caller) postAgain(ctx context.Context, a *account, act action) error {
 		return c.postNew(ctx, a, postNew)
 	}
 
-	p := c.id.posting(a.merchant, n)
-	if act == postConflict {
-		p.Data = p.Data[1:]
-		if _, err := c.ledger.Post(ctx, a.merchant, p); !errors.Is(err, ledger.ErrConflict) {
-			return unexpected(err, "ID %q was used again with other content, and there was no conflict", p.ID)
-		}
-		return nil
-	}
-	if declined {
-		if _, err := c.ledger.Post(ctx, a.merchant, p); !errors.Is(err, ledger.ErrDeclined) {
-			return unexpected(err, "post %q was declined, and its repeat was not", p.ID)
-		}
-		return nil
-	}
 	want.Repeat = true
-	if got, err := c.ledger.Post(ctx, a.merchant, p); err != nil || got != want {
-		return unexpected(err, "the repeat of %q got %+v, not %+v", p.ID, got, want)
+	switch id, got, err := c.send(ctx, a.merchant, n, nil, act == postConflict); {
+	case act == postConflict:
+		if !errors.Is(err, ledger.ErrConflict) {
+			return unexpected(err, "ID %q was used again with other content, and there was no conflict", id)
+		}
+	case declined:
+		if !errors.Is(err, ledger.ErrDeclined) {
+			return unexpected(err, "post %q was declined, and its repeat was not", id)
+		}
+	case err != nil || got != want:
+		return unexpected(err, "the repeat of %q got %+v, not %+v", id, got, want)
 	}
 	return nil
 }
@@ -226,31 +259,33 @@ func (c *caller) resolve(ctx context.Context, a *account, n uint32) error {
 }
 
 // audit checks, once every post is settled, that the merchant reconciles and
-// that the run's entries are exactly its acknowledged posts.
-func (c *caller) audit(ctx context.Context, a *account, progressed func()) error {
+// that the run's entries are exactly its acknowledged posts. It returns those entries' money.
+func (c *caller) audit(ctx context.Context, a *account, progressed func()) (money Money, _ error) {
 	var stored tally
 	var altered error
-	err := a.read(func() (int64, error) {
+	err := c.read(a, func() (point, error) {
 		statement, err := c.ledger.Audit(ctx, a.merchant, func(e ledger.Entry) {
 			progressed()
 			if c.id.made(e.ID) {
 				stored.add(e.ID, e.Seq, e.Balance)
+				money.add(Money{Legs: 1, Sum: e.Amount})
 			}
 			if !intact(a.merchant, e) {
 				altered = wrong("stored entry %d (%q) is not what was posted", e.Seq, e.ID)
 			}
 		})
-		return statement.Balance, err
+		return point{place: statement.Entries, balance: statement.Balance}, err
 	})
 	switch {
 	case err != nil:
-		return err
 	case stored.count < a.posts.count:
-		return wrong("lost: %d posts were acknowledged and %d are stored", a.posts.count, stored.count)
+		err = wrong("lost: %d posts were acknowledged and %d are stored", a.posts.count, stored.count)
 	case stored.count > a.posts.count:
-		return wrong("doubled: %d posts were acknowledged and %d are stored", a.posts.count, stored.count)
+		err = wrong("doubled: %d posts were acknowledged and %d are stored", a.posts.count, stored.count)
 	case stored != a.posts:
-		return wrong("the %d stored posts do not match their receipts", stored.count)
+		err = wrong("the %d stored posts do not match their receipts", stored.count)
+	case altered == nil && c.market != nil:
+		err = c.checkHolds(ctx, a.merchant)
 	}
-	return altered
+	return money, cmp.Or(err, altered)
 }

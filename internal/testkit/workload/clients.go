@@ -7,11 +7,11 @@ import (
 	"tallybrook.example/leasekeeper/ledger"
 )
 
-// Clients is a Ledger that gives each call to one of several at random, as a balancer in front
+// Clients is a ledger that gives each call to one of several at random, as a balancer in front
 // of an application's processes would. The answers are still judged as one history.
-type Clients []Ledger
+type Clients []Payments
 
-func (c Clients) pick() Ledger { return c[rand.IntN(len(c))] }
+func (c Clients) pick() Payments { return c[rand.IntN(len(c))] }
 
 // Balance implements Ledger.
 func (c Clients) Balance(ctx context.Context, m ledger.Merchant) (int64, error) {
@@ -31,4 +31,29 @@ func (c Clients) List(ctx context.Context, m ledger.Merchant, limit int) ([]ledg
 // Audit implements Ledger.
 func (c Clients) Audit(ctx context.Context, m ledger.Merchant, visit func(ledger.Entry)) (ledger.Statement, error) {
 	return c.pick().Audit(ctx, m, visit)
+}
+
+// Open implements Payments.
+func (c Clients) Open(ctx context.Context, m ledger.Merchant, currency string) (ledger.Account, error) {
+	return c.pick().Open(ctx, m, currency)
+}
+
+// Account implements Payments.
+func (c Clients) Account(ctx context.Context, m ledger.Merchant) (ledger.Account, error) {
+	return c.pick().Account(ctx, m)
+}
+
+// Transfer implements Payments.
+func (c Clients) Transfer(ctx context.Context, t ledger.Transfer) ([]ledger.Receipt, error) {
+	return c.pick().Transfer(ctx, t)
+}
+
+// Hold implements Payments.
+func (c Clients) Hold(ctx context.Context, m ledger.Merchant, h ledger.Hold) (ledger.HoldReceipt, error) {
+	return c.pick().Hold(ctx, m, h)
+}
+
+// Capture implements Payments.
+func (c Clients) Capture(ctx context.Context, m ledger.Merchant, holdID string, t ledger.Transfer) ([]ledger.Receipt, error) {
+	return c.pick().Capture(ctx, m, holdID, t)
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 
@@ -29,6 +30,8 @@ const (
 	idMark      = "wl-"
 	runIDLength = len(idMark) + 10
 	idLength    = runIDLength + 8
+	// A payment's ID is used in several accounts, so it also has its merchant's number.
+	paymentIDLength = idLength + 8
 )
 
 // noise is where data is cut from. It does not compress.
@@ -41,39 +44,50 @@ var noise = sync.OnceValue(func() []byte {
 // runID starts the ID of every post of one run.
 type runID string
 
-func newRunID() runID {
-	return runID((idMark + hex.EncodeToString(binary.BigEndian.AppendUint64(nil, rand.Uint64())))[:runIDLength])
+func newRunID(mark string) runID {
+	return runID((mark + hex.EncodeToString(binary.BigEndian.AppendUint64(nil, rand.Uint64())))[:runIDLength])
+}
+
+// nth returns the ID that the numbers stand for.
+func (r runID) nth(numbers ...uint32) string {
+	id := append(make([]byte, 0, paymentIDLength), r...)
+	for _, n := range numbers {
+		// An odd factor keeps IDs distinct and takes them out of order, as real ones are.
+		var number [4]byte
+		binary.BigEndian.PutUint32(number[:], n*0x9e3779b1)
+		id = hex.AppendEncode(id, number[:])
+	}
+	return string(id)
 }
 
 // posting returns the run's nth post to m.
-func (r runID) posting(m ledger.Merchant, n uint32) ledger.Posting {
-	// An odd factor keeps IDs distinct and takes them out of order, as real ones are.
-	var number [4]byte
-	binary.BigEndian.PutUint32(number[:], n*0x9e3779b1)
-	var buf [idLength]byte
-	return postingWithID(m, string(hex.AppendEncode(append(buf[:0], r...), number[:])))
-}
+func (r runID) posting(m ledger.Merchant, n uint32) ledger.Posting { return postingWithID(m, r.nth(n)) }
 
 func (r runID) made(id string) bool { return strings.HasPrefix(id, string(r)) }
 
 func postingWithID(m ledger.Merchant, id string) ledger.Posting {
 	var r rand.PCG
 	r.Seed(xxhash.Sum64String(id), uint64(m.Number))
+	data := drawData(&r)
+	return ledger.Posting{ID: id, Amount: int64(int16(r.Uint64()))<<countBits + 1, Data: data}
+}
+
+func drawData(r *rand.PCG) []byte {
 	size := uint64(largeData)
 	if r.Uint64()%largeOneIn != 0 {
 		size = minData + r.Uint64()%(maxData-minData+1)
 	}
 	start := r.Uint64() % uint64(len(noise())-largeData)
-	return ledger.Posting{
-		ID:     id,
-		Amount: int64(int16(r.Uint64()))<<countBits + 1,
-		Data:   noise()[start : start+size : start+size],
-	}
+	return noise()[start : start+size : start+size]
 }
 
 // intact reports whether e holds what was posted. It cannot tell for an entry
 // that no run made, and passes it.
 func intact(m ledger.Merchant, e ledger.Entry) bool {
+	if isPayment(e.ID) {
+		amount, fee, data := paymentWithID(e.ID)
+		return slices.Contains([]int64{-amount, amount, amount - fee, fee}, e.Amount) && bytes.Equal(e.Data, data)
+	}
 	if len(e.ID) != idLength || !strings.HasPrefix(e.ID, idMark) {
 		return true
 	}

@@ -22,6 +22,7 @@ type book struct {
 	entries  []ledger.Entry
 	ids      map[string]int
 	declined map[string]ledger.Posting
+	holds    map[string]*fakeHold
 }
 
 func newFake() *fake { return &fake{books: map[ledger.Merchant]*book{}} }
@@ -37,12 +38,17 @@ func (b *book) balance() int64 {
 func (f *fake) with(m ledger.Merchant, do func(*book)) {
 	time.Sleep(rand.N(10 * time.Millisecond))
 	f.mu.Lock()
-	if f.books[m] == nil {
-		f.books[m] = &book{ids: map[string]int{}, declined: map[string]ledger.Posting{}}
-	}
-	do(f.books[m])
+	do(f.book(m))
 	f.mu.Unlock()
 	time.Sleep(rand.N(10 * time.Millisecond))
+}
+
+// book needs f.mu.
+func (f *fake) book(m ledger.Merchant) *book {
+	if f.books[m] == nil {
+		f.books[m] = &book{ids: map[string]int{}, declined: map[string]ledger.Posting{}, holds: map[string]*fakeHold{}}
+	}
+	return f.books[m]
 }
 
 func (f *fake) Balance(_ context.Context, m ledger.Merchant) (balance int64, err error) {

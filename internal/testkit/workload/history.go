@@ -56,6 +56,8 @@ type request struct {
 	floor        int64 // the furthest place seen
 	acked        int64
 	older, newer *request
+	// legEnded is set for a leg, by a replay.
+	legEnded *bool
 }
 
 func (h *history) begin(r *request) {
@@ -92,12 +94,11 @@ func (h *history) end(r *request) {
 }
 
 // read judges a balance that r was shown.
-func (h *history) read(r *request, balance int64) error {
-	if !h.seen {
-		h.seen, h.latest = true, point{balance: balance}
-		h.minStart, h.maxStart = math.MinInt64, math.MaxInt64
-	}
-	place := h.placeOf(balance)
+func (h *history) read(r *request, balance int64) error { return h.readAt(r, h.pointOf(balance)) }
+
+// readAt is read for a balance whose place is known.
+func (h *history) readAt(r *request, shown point) error {
+	place, balance := shown.place, shown.balance
 	if place < r.floor {
 		return fmt.Errorf("stale: balance %d lacks %d posts that were seen before the request began", balance, r.floor-place)
 	}
@@ -105,7 +106,7 @@ func (h *history) read(r *request, balance int64) error {
 	if minStart > maxStart && !h.shared {
 		return fmt.Errorf("balance %d holds more posts than were sent, or fewer than were acknowledged, by %d", balance, minStart-maxStart)
 	}
-	if err := h.note(point{place: place, balance: balance}); err != nil {
+	if err := h.note(shown); err != nil {
 		return err
 	}
 	h.minStart, h.maxStart = minStart, maxStart
@@ -115,19 +116,29 @@ func (h *history) read(r *request, balance int64) error {
 // posted judges the receipt of r's new post, which is a read of the balance
 // before it and a claim on the place after that.
 func (h *history) posted(r *request, amount, balance int64) error {
+	return h.postedAt(r, h.pointOf(balance-amount), balance)
+}
+
+// postedAt is posted for a post whose place is known.
+func (h *history) postedAt(r *request, before point, balance int64) error {
 	// The balance before the post cannot hold the post itself.
 	h.sent--
-	err := h.read(r, balance-amount)
+	err := h.readAt(r, before)
 	h.sent++
 	h.acked++
 	if err != nil {
 		return err
 	}
-	return h.note(point{place: h.placeOf(balance), balance: balance, claimed: true})
+	return h.note(point{place: before.place + 1, balance: balance, claimed: true})
 }
 
-func (h *history) placeOf(balance int64) int64 {
-	return h.latest.place + postsBetween(h.latest.balance, balance)
+// pointOf places a balance by the posts that it counts. The first one seen is at place 0.
+func (h *history) pointOf(balance int64) point {
+	if !h.seen {
+		h.seen, h.latest = true, point{balance: balance}
+		h.minStart, h.maxStart = math.MinInt64, math.MaxInt64
+	}
+	return point{place: h.latest.place + postsBetween(h.latest.balance, balance), balance: balance}
 }
 
 func (h *history) note(p point) error {

@@ -49,7 +49,12 @@ type problemLog struct {
 	p  Problems
 }
 
-func (l *problemLog) add(m ledger.Merchant, what string, err error) {
+// allAccounts is the subject of a problem that is in no one account.
+type allAccounts struct{}
+
+func (allAccounts) String() string { return "all accounts" }
+
+func (l *problemLog) add(m fmt.Stringer, what string, err error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	count, examples := &l.p.Failed, &l.p.FailedExamples

@@ -17,6 +17,7 @@ type Phase string
 // The phases, in order.
 const (
 	Preloading Phase = "preloading"
+	Opening    Phase = "opening accounts"
 	WarmingUp  Phase = "warming up"
 	Sending    Phase = "sending"
 	Checking   Phase = "checking"
@@ -58,6 +59,9 @@ type Report struct {
 
 	Problems
 	Preloaded int64 `json:"preloaded"`
+	Opened    int64 `json:"opened,omitempty"`
+	// Money is set if the profile has payments.
+	Money Money `json:"money,omitzero"`
 	// Resolved counts posts of unknown outcome that were settled afterwards.
 	Resolved   int64 `json:"resolved"`
 	Touched    int64 `json:"merchants_touched"`
@@ -65,6 +69,15 @@ type Report struct {
 	// Unfinished says why the run could not make all its checks.
 	Unfinished string `json:"unfinished,omitempty"`
 }
+
+// Money is the stored legs of a run's payments, as the final checks have found them in all accounts.
+type Money struct {
+	Legs int64 `json:"legs"`
+	// Sum must be zero.
+	Sum int64 `json:"sum"`
+}
+
+func (m *Money) add(more Money) { m.Legs, m.Sum = m.Legs+more.Legs, m.Sum+more.Sum }
 
 // Err is the verdict. It is nil if the run finished, and every request and every
 // final check got a right answer.
@@ -159,6 +172,8 @@ func (r *Report) add(part Report) {
 	r.WrongExamples = append(r.WrongExamples, part.WrongExamples...)
 	r.FailedExamples = append(r.FailedExamples, part.FailedExamples...)
 	r.Preloaded += part.Preloaded
+	r.Opened += part.Opened
+	r.Money.add(part.Money)
 	r.Resolved += part.Resolved
 	r.Touched += part.Touched
 	r.Reconciled += part.Reconciled
@@ -172,6 +187,8 @@ func (r Report) Progress() string {
 	switch r.Phase {
 	case Preloading:
 		return fmt.Sprintf("preloading: %d entries", r.Preloaded)
+	case Opening:
+		return fmt.Sprintf("opening accounts: %d", r.Opened)
 	case Checking:
 		return fmt.Sprintf("checking: %d of %d merchants reconciled, %d wrong", r.Reconciled, r.Touched, r.Wrong)
 	}
@@ -204,6 +221,9 @@ func (r Report) String() string {
 	}
 	fmt.Fprintf(&b, "\nchecked: %d wrong answers, %d failed requests, %d unknown outcomes resolved, %d of %d merchants reconciled\n",
 		r.Wrong, r.Failed, r.Resolved, r.Reconciled, r.Touched)
+	if r.Money.Legs > 0 {
+		fmt.Fprintf(&b, "money: %d legs add up to %d\n", r.Money.Legs, r.Money.Sum)
+	}
 	b.WriteString(r.Examples())
 	return b.String()
 }

@@ -31,14 +31,21 @@ func Start(ctx context.Context, l Ledger, cfg Config) (*Run, error) {
 	if err := cfg.Validate(); err != nil {
 		return nil, err
 	}
-	r := &Run{
-		cfg: cfg, caller: caller{ledger: l, id: newRunID()}, schedule: newSchedule(cfg),
-		done: make(chan struct{}),
+	r := &Run{cfg: cfg, schedule: newSchedule(cfg), done: make(chan struct{})}
+	r.caller = caller{ledger: l, id: newRunID(idMark), cfg: cfg, accounts: &r.accounts}
+	if cfg.Profile.Payments {
+		payments, can := l.(Payments)
+		if !can {
+			return nil, fmt.Errorf("profile %s needs a ledger with transfers and holds", cfg.Profile.Name)
+		}
+		r.caller.id, r.caller.market = newRunID(paymentMark), &market{Payments: payments, held: map[ledger.Merchant]int64{}}
 	}
 	if cfg.Acknowledged != nil {
 		r.caller.saved = &savedPosts{out: bufio.NewWriterSize(cfg.Acknowledged, 64<<10)}
 	}
-	r.accounts.shared = cfg.Shared
+	if !cfg.Shared {
+		r.accounts.sharedFrom = uint32(cfg.Merchants) // the fee accounts
+	}
 	r.meter.serverCPU = cfg.ServerCPU
 	r.meter.report = Report{
 		Phase: Preloading, Profile: cfg.Profile.Name, Seed: jsonint.Wide[uint64]{N: cfg.Seed},
@@ -98,6 +105,9 @@ func (r *Run) run(ctx, sending context.Context) error {
 	if err := r.preload(sending); err != nil {
 		return fmt.Errorf("preloading stopped at %w", err)
 	}
+	if err := r.openAccounts(sending); err != nil {
+		return fmt.Errorf("opening the accounts stopped at %w", err)
+	}
 	r.sendTraffic(ctx, sending)
 	// Saved before the checks too, since they may hang on a cluster that was killed.
 	err := r.caller.saved.flush()
@@ -118,7 +128,7 @@ func (r *Run) preload(ctx context.Context) error {
 	if r.cfg.Preload == 0 {
 		return nil
 	}
-	id := newRunID() // these posts are history, like an earlier run's
+	id := newRunID(idMark) // these posts are history, like an earlier run's
 	checks := newChecks(ctx, &r.problems, r.cfg.CheckTimeout)
 	first, count := r.cfg.population()
 	for number := first; number < first+count; number++ {
@@ -157,19 +167,46 @@ func (r *Run) fill(ctx context.Context, id runID, m ledger.Merchant, progressed 
 	return nil
 }
 
+// openAccounts comes before the traffic, so that no payment's wait has that in it.
+func (r *Run) openAccounts(ctx context.Context) error {
+	if r.caller.market == nil {
+		return nil
+	}
+	r.meter.update(func(report *Report) { report.Phase = Opening })
+	checks := newChecks(ctx, &r.problems, r.cfg.CheckTimeout)
+	for m := range r.cfg.parties {
+		if !checks.start(m, func(ctx context.Context, _ func()) error {
+			defer r.meter.update(func(report *Report) { report.Opened++ })
+			return r.caller.open(ctx, m)
+		}) {
+			break
+		}
+	}
+	return checks.wait()
+}
+
 func (r *Run) resolve(ctx context.Context) error {
 	checks := newChecks(ctx, &r.problems, r.cfg.CheckTimeout)
+	start := func(m ledger.Merchant, resolve func(context.Context) error) (more bool) {
+		return checks.start(m, func(ctx context.Context, _ func()) error {
+			err := resolve(ctx)
+			if err == nil {
+				r.meter.update(func(report *Report) { report.Resolved++ })
+			}
+			return err
+		})
+	}
 	for _, a := range r.accounts.unsettled() {
 		for _, n := range a.unknown {
-			more := checks.start(a.merchant, func(ctx context.Context, _ func()) error {
-				err := r.caller.resolve(ctx, a, n)
-				if err == nil {
-					r.meter.update(func(report *Report) { report.Resolved++ })
-				}
-				return err
-			})
-			if !more {
+			if !start(a.merchant, func(ctx context.Context) error { return r.caller.resolve(ctx, a, n) }) {
 				return checks.wait()
+			}
+		}
+	}
+	if r.caller.market != nil {
+		for _, s := range r.caller.market.unknown {
+			if !start(s.merchant, func(ctx context.Context) error { return r.caller.resolvePayment(ctx, s) }) {
+				break
 			}
 		}
 	}
@@ -181,15 +218,28 @@ func (r *Run) audit(ctx context.Context) error {
 	for number := range r.accounts.numbers() {
 		m := r.cfg.Merchant(int(number))
 		more := checks.start(m, func(ctx context.Context, progressed func()) error {
-			err := r.accounts.use(m, func(a *account) error { return r.caller.audit(ctx, a, progressed) })
-			if err == nil {
-				r.meter.update(func(report *Report) { report.Reconciled++ })
-			}
+			a := r.accounts.acquire(m)
+			defer r.accounts.release(a)
+			money, err := r.caller.audit(ctx, a, progressed)
+			r.meter.update(func(report *Report) {
+				if err == nil {
+					report.Reconciled++
+				}
+				if r.cfg.Profile.Payments {
+					report.Money.add(money)
+				}
+			})
 			return err
 		})
 		if !more {
 			break
 		}
 	}
-	return checks.wait()
+	if err := checks.wait(); err != nil {
+		return err
+	}
+	if money := r.meter.snapshot().Money; money.Sum != 0 {
+		r.problems.add(allAccounts{}, "check", wrong("the run's %d legs add up to %d, not 0", money.Legs, money.Sum))
+	}
+	return nil
 }

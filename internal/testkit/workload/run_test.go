@@ -18,8 +18,8 @@ import (
 )
 
 var (
-	_ Ledger = (*ledger.Ledger)(nil)
-	_ Finder = (*ledger.Ledger)(nil)
+	_ Payments = (*ledger.Ledger)(nil)
+	_ Finder   = (*ledger.Ledger)(nil)
 )
 
 func busy() Config {
@@ -182,7 +182,7 @@ func TestTheFinalCheckCatchesWhatNoAnswerShowed(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFake()
-			c := caller{id: newRunID(), ledger: altered{fake: f, post: func(b *book, p ledger.Posting) (ledger.Receipt, error) {
+			c := caller{id: newRunID(idMark), ledger: altered{fake: f, post: func(b *book, p ledger.Posting) (ledger.Receipt, error) {
 				lie(b, p)
 				return b.post(p)
 			}}}
@@ -193,7 +193,7 @@ func TestTheFinalCheckCatchesWhatNoAnswerShowed(t *testing.T) {
 			if want == "lost" {
 				f.with(a.merchant, func(b *book) { b.entries[0].ID = "another" })
 			}
-			if err := c.audit(t.Context(), a, func() {}); !isWrong(err) || !strings.Contains(err.Error(), want) {
+			if _, err := c.audit(t.Context(), a, func() {}); !isWrong(err) || !strings.Contains(err.Error(), want) {
 				t.Errorf("got %v, want %q", err, want)
 			}
 		})

@@ -74,7 +74,7 @@ func TestHotMerchantInOneRegion(t *testing.T) {
 	s, merchants, _ := draw(t, cfg)
 	wantShare(t, "the hot merchant", merchants[s.merchantAt(0)], 0.3)
 	for number := range cfg.Merchants {
-		if m := s.cfg.Merchant(number); (merchants[number] > 0) != (s.cfg.home(number) == "central") {
+		if m := s.cfg.Merchant(number); (merchants[number] > 0) != (s.cfg.Regions[s.cfg.home(number)] == "central") {
 			t.Errorf("%v has a share of %v", m, merchants[number])
 		}
 	}

@@ -1,0 +1,121 @@
+package workload
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+// flow is one merchant's reads, or its writes.
+type flow struct {
+	merchant int
+	writes   bool
+}
+
+// backlog is a flow's requests that have not ended.
+type backlog struct {
+	running int
+	waiting []job // oldest first
+}
+
+// senders runs at most limit jobs at once, on a pool of goroutines that grows on demand.
+//
+// A flow may start a job only while it runs fewer than there is still room for. So n flows that are behind settle
+// at a share of 1/(n+1) each, and leave the last share to the others. The rest of their jobs wait, and hold nobody up.
+type senders struct {
+	limit int
+	do    func(job)
+	// inFlight counts the jobs that wait, too.
+	inFlight atomic.Int64
+	workers  sync.WaitGroup
+
+	mu      sync.Mutex
+	running int
+	flows   map[flow]backlog
+	// idle has goroutines to reuse, which saves growing a new stack for each request. The last to finish is the next to
+	// start, since its stack is still in the CPU's cache, and the garbage collector shrinks the stacks of those that wait long.
+	idle  []chan job
+	freed sync.Cond
+}
+
+func (s *senders) open(limit int, do func(job)) {
+	s.limit, s.do, s.flows, s.freed.L = limit, do, map[flow]backlog{}, &s.mu
+}
+
+// submit blocks only while limit jobs are running. One goroutine may call it.
+func (s *senders) submit(j job) {
+	s.inFlight.Add(1)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.idle) == 0 {
+		// If it is this process that is behind, more goroutines would only slow it further. Giving
+		// way lets those that can run finish first, and costs nothing when they await the cluster.
+		s.mu.Unlock()
+		runtime.Gosched()
+		s.mu.Lock()
+	}
+	for s.running == s.limit {
+		s.freed.Wait()
+	}
+	b := s.flows[j.flow()]
+	if len(b.waiting) == 0 && s.hasRoom(&b) {
+		s.start(&b, j)
+	} else {
+		b.waiting = append(b.waiting, j)
+	}
+	s.advance(j.flow(), b)
+}
+
+func (s *senders) hasRoom(b *backlog) bool { return b.running < s.limit-s.running }
+
+// advance starts what it may of a flow's waiting jobs, and stores its backlog. The caller holds s.mu. If the
+// flow runs nothing there must be room for one, since only its own jobs and arrivals advance it again.
+func (s *senders) advance(f flow, b backlog) {
+	for ; len(b.waiting) > 0 && s.hasRoom(&b); b.waiting = b.waiting[1:] {
+		s.start(&b, b.waiting[0])
+	}
+	if s.flows[f] = b; b.running == 0 {
+		delete(s.flows, f)
+	}
+}
+
+func (s *senders) start(b *backlog, j job) {
+	b.running++
+	s.running++
+	var jobs chan job
+	if last := len(s.idle) - 1; last >= 0 {
+		jobs, s.idle = s.idle[last], s.idle[:last]
+	} else {
+		jobs = make(chan job, 1)
+		s.workers.Go(func() { s.serve(jobs) })
+	}
+	jobs <- j
+}
+
+func (s *senders) serve(jobs chan job) {
+	for j := range jobs {
+		s.do(j)
+		s.inFlight.Add(-1)
+		s.mu.Lock()
+		b := s.flows[j.flow()]
+		b.running--
+		s.running--
+		s.idle = append(s.idle, jobs)
+		s.advance(j.flow(), b)
+		s.mu.Unlock()
+		s.freed.Signal()
+	}
+}
+
+// finish returns when every job has. It follows the last submit.
+func (s *senders) finish() {
+	s.mu.Lock()
+	for s.running > 0 {
+		s.freed.Wait()
+	}
+	for _, jobs := range s.idle {
+		close(jobs)
+	}
+	s.mu.Unlock()
+	s.workers.Wait()
+}
