@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -72,45 +71,4 @@ func TestALostMarkIsNoticedThoughALaterDayHasOne(t *testing.T) {
 	}
 	check(t, datesWithout(monday+2))
 	known.Failure(t, "lost-day-mark", datesWithout(monday+1))
-}
-
-// Release 0.3 sends the same batch, and answers from the record alone.
-func TestAnOlderProgramGetsNoReceiptFromASuspendedAccount(t *testing.T) {
-	l := mixedShop(t, false, liveEntries)
-	send := func(p Posting) (client.Result, error) {
-		a, err := shop.newAttempt(p, l.now())
-		check(t, err)
-		return l.kv.Do(t.Context(), a.batch())
-	}
-	wantError(t, errorOf(send(Posting{ID: "new", Amount: 1})), client.ErrNotInteger)
-	var bug error
-	lost, _ := nth(7)
-	if result, err := send(lost); err == nil && len(result.Ops[elseID].Kvs) > 0 {
-		bug = errors.New("it gets the record of a lost entry")
-	}
-	known.Failure(t, "older-program-ignores-a-suspension", bug)
-}
-
-// Release 0.3 records a decline as a post in the first account, and knows nothing of the notes of other refusals.
-func TestAnOlderProgramsLateDeclineChangesNoAnswer(t *testing.T) {
-	s, ctx, payment := newMarket(t), t.Context(), payment("c", 100)
-	l := s.ledger(nil)
-	check(t, errors.Join(errorOf(l.Hold(ctx, buyer, order("a", 600))), l.Void(ctx, buyer, "a")))
-	wantError(t, errorOf(l.Capture(ctx, buyer, "a", payment)), ErrHoldEnded)
-
-	older, err := l.newSettlement(payment, buyer.keys().id(openHolds, "a"))
-	check(t, err)
-	late := older.legs[0]
-	late.refusal = declined
-	_, _, err = l.firstAnswer(ctx, late.m, &late.attempt)
-	check(t, err)
-
-	var bug error
-	if _, err := l.Capture(ctx, buyer, "a", payment); errors.Is(err, ErrDeclined) {
-		bug = fmt.Errorf("the hold had ended, and now: %w", err)
-	} else {
-		wantError(t, err, ErrHoldEnded)
-	}
-	s.wantBalances(1000, 0, 0)
-	known.Failure(t, "older-program-changes-a-refusal", bug)
 }

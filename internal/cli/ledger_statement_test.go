@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/ledgerapi"
 )
 
@@ -61,16 +60,6 @@ func TestAStatementFromALaterDayHasNoEntryThatIsPostedMeanwhile(t *testing.T) {
 		page, err := busy.Statement(t.Context(), &api.StatementRequest{Merchant: firstAccount, FromDate: "2020-03-02", LastSeq: last, Limit: 10})
 		if err != nil || len(page.Entries) > 0 || page.NextSeq != 0 {
 			t.Errorf("got %v, %v", page, err)
-		}
-	}
-}
-
-func TestDatesAreRefusedWhileANodeOfRelease02CouldIgnoreThem(t *testing.T) {
-	service := ledgerapi.New("", serveLedger(t).do, nil)
-	for _, v := range []version.Cluster{version.V2, version.V3} {
-		service.Version = version.NewGate(v)
-		if _, err := service.Statement(t.Context(), &api.StatementRequest{Merchant: firstAccount, FromDate: "2020-03-01", Limit: 10}); (err != nil) != (v == version.V2) {
-			t.Errorf("at version %d, got %v", v, err)
 		}
 	}
 }

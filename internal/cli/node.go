@@ -135,8 +135,6 @@ func nodeCommand(cmd *cobra.Command, run func(cmd *cobra.Command, cluster *clust
 	return cmd
 }
 
-const keepUntraced = "If any disk was restored while it was trusted, keep its untraced/ and set-aside/"
-
 type markResult struct {
 	Node uint32 `json:"node"`
 	Mark string `json:"mark,omitempty"`
@@ -187,13 +185,8 @@ func leaveCommand(cmd *cobra.Command, mark api.NodeMark, maxWait time.Duration, 
 				return fmt.Errorf("node %d came back as node %d meanwhile, which keeps replicas: do not stop it, and repeat the command with that ID", node, successor)
 			}
 			outcome = fmt.Sprintf("is decommissioned: no range needs its old files. It came back as node %d, which keeps replicas and must stay", successor)
-			if left.GetUntraced() > 0 {
-				outcome += ". " + keepUntraced
-			}
 		} else if *wait && mark == api.NodeMark_NODE_MARK_DECOMMISSIONING && left.Conflicts == nil {
 			outcome = "is decommissioned: no range needs it. Its conflicts/ could not be checked, so keep any files there when you delete its directory"
-		} else if mark == api.NodeMark_NODE_MARK_DECOMMISSIONING && left.GetUntraced() > 0 {
-			outcome = "is decommissioned: no range needs it, so it can be stopped. " + keepUntraced + " when you delete its directory"
 		}
 		if mark == api.NodeMark_NODE_MARK_DECOMMISSIONING && left.GetAnswered() && left.GetSuccessor() == 0 {
 			cmd.PrintErrln("If other nodes have left in the last hour too, keep this one running until every feed and continuous backup has caught up: it may have the only history of some changes.")

@@ -43,8 +43,6 @@ func (*changing) MarkNode(_ context.Context, req *api.MarkNodeRequest) (*api.Mar
 
 func (c *changing) Remaining(_ context.Context, ref *api.NodeRef) (*api.RemainingResponse, error) {
 	switch {
-	case ref.GetNodeId() == 8:
-		return &api.RemainingResponse{Mark: api.NodeMark_NODE_MARK_DECOMMISSIONING, Conflicts: new(uint64(0)), Untraced: 3}, nil
 	case ref.GetNodeId() > 4:
 		conflicts := map[uint32]*uint64{5: new(uint64(2)), 7: new(uint64(0))}
 		return &api.RemainingResponse{Mark: api.NodeMark_NODE_MARK_DECOMMISSIONING, Conflicts: conflicts[ref.GetNodeId()]}, nil
@@ -79,11 +77,6 @@ func TestCommandsReportWhatCameOfThem(t *testing.T) {
 		"conflicts are unknown": {
 			args: "node decommission 6",
 			out:  "node 6 is decommissioned: no range needs it. Its conflicts/ could not be checked, so keep any files there when you delete its directory\n",
-		},
-		"untraced files are kept": {
-			args: "node decommission 8",
-			out: "node 8 is decommissioned: no range needs it, so it can be stopped. " +
-				"If any disk was restored while it was trusted, keep its untraced/ and set-aside/ when you delete its directory\n",
 		},
 		"nothing is kept":   {args: "node decommission 7", out: "node 7 is decommissioned: no range needs it, so it can be stopped and its directory deleted\n"},
 		"still drained":     {args: "node recommission 3", out: "node 3 keeps its replicas, and stays drained until 'leasekeeper node undrain'\n"},

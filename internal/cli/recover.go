@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -68,7 +67,7 @@ keep copies that may have writes which the cluster lacks.`,
 		if err != nil {
 			return err
 		}
-		recovering := *confirm && (len(plan.Ranges)+len(plan.Choices)+len(plan.Postponed) > 0 || plan.Begun() || plan.Unconfirmed() != nil)
+		recovering := *confirm && (len(plan.Ranges)+len(plan.Choices) > 0 || plan.Begun() || plan.Unconfirmed() != nil)
 		if recovering {
 			opts.Announce = announceLosses(cmd.ErrOrStderr())
 			if err := recovery.Run(cmd.Context(), plan, opts, *maxWait, newProgress(cmd).print); err != nil {
@@ -77,10 +76,7 @@ keep copies that may have writes which the cluster lacks.`,
 		}
 		result := newRecoveryResult(plan)
 		result.Recovered = recovering
-		if err := printResult(cmd, result, result.write); err != nil || !recovering || len(plan.Postponed) == 0 {
-			return err
-		}
-		return errors.New("some ranges were not rebuilt: run 'leasekeeper upgrade finalize', and then repeat this command")
+		return printResult(cmd, result, result.write)
 	}
 	return cmd
 }
@@ -99,9 +95,8 @@ type recoveryResult struct {
 	Missing    []spanRow     `json:"missing,omitempty"`
 	Unreadable []nodeFile    `json:"unreadable,omitempty"`
 	Conflicts  []nodeFile    `json:"conflicts,omitempty"`
-	// MarksLostKeys is false if the keys that no copy has cannot be marked, since the cluster's version is too old. Their ranges are then in Postponed.
-	MarksLostKeys bool      `json:"marks_lost_keys"`
-	Postponed     []spanRow `json:"postponed,omitempty"`
+	// MarksLostKeys is always true, for the scripts that test it.
+	MarksLostKeys bool `json:"marks_lost_keys"`
 	// Obstacle is what must be put right before any node is given up.
 	Obstacle string `json:"obstacle,omitempty"`
 	// Unconfirmed says how to end the wait of the ranges that need no rebuilding, but have rebooted voters.
@@ -222,8 +217,7 @@ func (s survivor) String() string {
 }
 
 func newRecoveryResult(p *recovery.Plan) recoveryResult {
-	result := recoveryResult{Cluster: p.View.Cluster, Lost: append([]ranges.NodeID{}, p.Lost...), Running: p.Running, Ranges: []lostRange{}, Missing: newSpanRows(p.Missing...)}
-	result.MarksLostKeys, result.Postponed = p.MarksLostKeys(), newSpanRows(p.Postponed...)
+	result := recoveryResult{Cluster: p.View.Cluster, Lost: append([]ranges.NodeID{}, p.Lost...), Running: p.Running, Ranges: []lostRange{}, Missing: newSpanRows(p.Missing...), MarksLostKeys: true}
 	for _, node := range p.Silent {
 		result.Silent = append(result.Silent, silentNode{node.ID, node.Addr, p.WhySilent(node)})
 	}
@@ -324,9 +318,6 @@ func (r recoveryResult) write(w io.Writer) {
 	for _, span := range r.Missing {
 		fmt.Fprintf(w, "The keys in %v have no copy, and stay unavailable. --create-empty gives them a new range.\n", span)
 	}
-	for _, span := range r.Postponed {
-		fmt.Fprintf(w, "Some keys in %v have no good copy. All stay unavailable until the upgrade from 0.2 is final, since those cannot be marked as lost before.\n", span)
-	}
 	if slices.ContainsFunc(r.Ranges, lostRange.dropsKeys) {
 		fmt.Fprintln(w, "Keys that no copy has are marked as lost, and are unavailable until 'leasekeeper lost restore' or 'leasekeeper lost release'.")
 	}
@@ -356,7 +347,7 @@ func (r recoveryResult) write(w io.Writer) {
 		fmt.Fprintf(w, "Rebuilt %s. 'leasekeeper status --check' succeeds once each has five replicas again.\n", count(len(r.Ranges), "range"))
 	case len(r.Ranges) == 0 && len(r.Choices) > 0 && len(lost) == 0:
 		fmt.Fprintln(w, "Nothing was changed. To go on with those histories, add: --confirm")
-	case len(r.Ranges)+len(r.Choices)+len(r.Postponed) == 0:
+	case len(r.Ranges)+len(r.Choices) == 0:
 		fmt.Fprintln(w, "No range needs rebuilding. Nothing was changed.")
 	case r.Obstacle != "":
 		fmt.Fprintf(w, "Nothing was changed, and the plan is not complete: %s.\n", safeLines(r.Obstacle))

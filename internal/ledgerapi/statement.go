@@ -7,7 +7,6 @@ import (
 	"math"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/ledger"
 )
 
@@ -72,8 +71,6 @@ func (s *Service) periodOf(ctx context.Context, m ledger.Merchant, req *api.Stat
 		return ledger.Period{}, fmt.Errorf("%w: give each end of a statement as a date or as a number, not both", ledger.ErrInvalid)
 	case from == 0 && req.ToDate == "":
 		return ledger.Period{}, nil
-	case s.Version != nil && s.Version.Active() < version.V3:
-		return ledger.Period{}, fmt.Errorf("%w: nodes of release 0.2 would ignore a statement's dates: upgrade every node, and run `leasekeeper upgrade finalize`", ledger.ErrInvalid)
 	}
 	return s.books.Period(ctx, m, from, to)
 }

@@ -41,10 +41,11 @@ type Config struct {
 	// Moved says that Dir has come from another address. The node forgets the addresses that it
 	// has cached, and finds its cluster through Join.
 	Moved bool
-	// TrustDisk is the operator's word that Dir is never put back from a snapshot, so the node counts
-	// as soon as it starts. That keeps the promised failover times when a machine reboots while two
-	// other voters are down. It is off because a disk that does go back can then lose acknowledged
-	// writes. Turn it on only for disks that cannot be restored. See journal/reboot-marker.md.
+	// Migrate is the operator's word that every node of an earlier release has stopped. Only then
+	// does the node open a directory that cannot be upgraded by rolling.
+	Migrate bool
+	// TrustDisk is the operator's word that Dir is never put back from a snapshot. The node then confirms itself
+	// once a range has waited a minute for it. It is off because that range would serve old data from a disk that did go back.
 	//
 	// A directory that shows itself to be a copy still waits for its peers, and is confirmed only if Moved is set too.
 	TrustDisk bool

@@ -35,9 +35,6 @@ type diskWatch struct {
 	store  *store.Store
 	engine *state.Engine
 	log    *slog.Logger
-	// countsUnproved reports whether the node would count in its ranges straight after a reboot.
-	// Only then is it worth a sync each second to notice a log that was put back meanwhile.
-	countsUnproved func() bool
 
 	// space and hasBallast are tend's alone.
 	space      fullness
@@ -50,14 +47,6 @@ func (w *diskWatch) tend(ctx context.Context) {
 	pulsing.Go(func() {
 		system.Repeat(ctx, w.log, "renewing the data directory's pulse", datadir.PulseEvery, func(context.Context) error {
 			return w.dir.Pulse(w.store.Peers.Synced())
-		})
-	})
-	pulsing.Go(func() {
-		system.Repeat(ctx, w.log, "saving how far the log has reached", datadir.SaveReachEvery, func(context.Context) error {
-			if !w.countsUnproved() {
-				return nil
-			}
-			return w.dir.SaveReach()
 		})
 	})
 	system.Repeat(ctx, w.log, "tending the data directory", tendEvery, func(context.Context) error {

@@ -116,7 +116,7 @@ func (m *member) allocate(ctx context.Context) {
 		ReadLiveness: func(ctx context.Context) (membership.Liveness, error) {
 			return membership.ReadLiveness(ctx, m.router.Do)
 		},
-		Version: m.version, Clock: m.cfg.Clock, Logger: m.log,
+		Clock: m.cfg.Clock, Logger: m.log,
 	})
 }
 

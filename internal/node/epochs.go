@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/net/peerpb"
 	"tallybrook.example/leasekeeper/internal/store/lifecycle"
@@ -33,9 +32,6 @@ type contact struct {
 // A node that starts asks several addresses at once, since it may have been away during a recovery.
 func (m *member) spreadEpochs(ctx context.Context) {
 	for atOnce, running := 2*maxGossip, true; running; running = system.Pause(ctx, compareEvery) {
-		if !m.version.Allows(version.RecoveryEpochs) {
-			continue
-		}
 		known, err := m.store.Lifecycle.ShareEpochs(ctx, nil)
 		if err != nil {
 			return // The node is stopping.

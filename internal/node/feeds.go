@@ -19,7 +19,7 @@ import (
 func (m *member) serveFeeds(s *transport.Servers) *feedserver.Server {
 	cfg := feedserver.Config{
 		Cluster: follow.Cluster{ID: m.id.Cluster, Locate: m.directory.Known, Pull: m.pull},
-		Changes: m.store.Changes, Budget: m.feedBudget, Admission: m.store.Server.Admission(), Version: m.version, Closed: m.closed,
+		Changes: m.store.Changes, Budget: m.feedBudget, Admission: m.store.Server.Admission(), Closed: m.closed,
 	}
 	api.RegisterFeedServer(s.Nodes, feedserver.New(cfg))
 	cfg.Check = m.guard.CheckFeed

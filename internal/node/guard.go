@@ -9,7 +9,6 @@ import (
 	"sync"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/gateway/server"
@@ -36,9 +35,7 @@ func (p *process) postGuard() {
 }
 
 // informed reports whether the node knows of every revocation that it may have missed.
-func (p *process) informed() bool {
-	return p.keyring == nil || p.versionRead.Load() && p.guarded.Informed(p.version)
-}
+func (p *process) informed() bool { return p.blank.Load() || p.guarded.Informed() }
 
 // loadRevoked does not wait for the data directory to be opened, since the HTTP port serves before that.
 func (p *process) loadRevoked() {
@@ -104,14 +101,8 @@ func (p *process) withCaller(ctx context.Context, conn *framed.Conn) context.Con
 func (m *member) newSecurity() *security.Service {
 	return security.New(security.Config{
 		Node: m.id.Node, Local: m.guarded, Nodes: func() []membership.Node { return m.tracker.View().Nodes },
-		Conn: m.transport.ControlConn, Do: m.router.Do, Version: m.version, OnCurrent: m.noteRevocationsCurrent,
+		Conn: m.transport.ControlConn, Do: m.router.Do, OnCurrent: m.marker.NoteInformed,
 	})
-}
-
-func (m *member) noteRevocationsCurrent() {
-	if m.version.Allows(version.ProvedRevocations) {
-		m.marker.NoteInformed()
-	}
 }
 
 // signer returns nil without TLS.

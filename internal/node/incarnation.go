@@ -1,18 +1,21 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/node/marker"
 	"tallybrook.example/leasekeeper/internal/ops/admin"
 	"tallybrook.example/leasekeeper/internal/ops/admin/explain"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 const (
@@ -20,6 +23,8 @@ const (
 	// logWaitingAfter keeps the log quiet while the machines of a cold start come up one by one.
 	logWaitingAfter = 2 * time.Second
 	waitingLogEvery = time.Minute
+	// trustAfter is how long a range waits for a trusted disk's silent peers, which would prove it or refuse it at no cost.
+	trustAfter = time.Minute
 	// witnessPatience lets a copy that has only just started find its peers, within the time that a confirmation may take.
 	witnessPatience = 3 * time.Second
 )
@@ -48,21 +53,14 @@ func (m *member) recordStart() error {
 	if errors.Is(err, marker.ErrBehind) {
 		return fmt.Errorf("%w: %w", loop.ErrOldDisk, err)
 	}
-	m.guarded.DiskProved.Store(m.countsUnproved() || m.marker.Informed() || m.marker.Kept() && !m.version.Allows(version.ProvedRevocations))
+	m.guarded.DiskProved.Store(m.marker.Informed())
 	if m.marker.Confirmed() || err == nil && m.id.Copied && m.declaredCurrent {
 		m.noteConfirmed()
-	}
-	if m.marker.Finalizing() {
-		m.store.Peers.Finalizing()
 	}
 	if err == nil && !m.marker.Kept() && !m.first {
 		m.log.Info("no reboot marker shows this disk to be current, so the node starts a new incarnation", "trust_disk", m.cfg.TrustDisk)
 	}
 	return err
-}
-
-func (m *member) countsUnproved() bool {
-	return m.cfg.TrustDisk || !m.version.Allows(version.IncarnationProofs)
 }
 
 func (m *member) noteConfirmed() {
@@ -85,6 +83,38 @@ func (m *member) confirm() error {
 			return admin.CopyUnseen(m.id.Node, missing)
 		}
 	}
+}
+
+// confirmWhenAwaited stands in for the operator who has given TrustDisk. That word is about the
+// node's own disk, and says nothing for a copy.
+func (m *member) confirmWhenAwaited(ctx context.Context) {
+	if !m.cfg.TrustDisk {
+		return
+	}
+	var waits waitTimes
+	for system.Pause(ctx, waitingLookEvery) {
+		if waits.longest(m.store.Monitor.Status().Waiting, m.id.Node, time.Now()) >= trustAfter && !m.id.Copied {
+			m.noteConfirmed()
+			m.log.Warn("a range has waited a minute for this node, so --trust-disk confirms that its disk was not restored")
+			return
+		}
+	}
+}
+
+// waitTimes has, for each range that waits for a node, when it began to.
+type waitTimes map[ranges.ID]time.Time
+
+// longest takes the ranges that wait now, and returns how long any has waited for the node without a break.
+func (w *waitTimes) longest(waiting []stats.Waiting, node ranges.NodeID, now time.Time) (longest time.Duration) {
+	next := waitTimes{}
+	for _, wait := range waiting {
+		if slices.Contains(wait.Unproved, node) {
+			next[wait.Range] = cmp.Or((*w)[wait.Range], now)
+			longest = max(longest, now.Sub(next[wait.Range]))
+		}
+	}
+	*w = next
+	return longest
 }
 
 // logWaiting reports the ranges that wait for proof, and says how to end the wait.

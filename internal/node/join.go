@@ -66,13 +66,16 @@ func (p *process) findCluster(ctx context.Context, l *lobby, loss error) (*membe
 	l.open(formation.New(cfg))
 	p.enter(phase)
 	p.log.Info(phase)
-	p.loading.Store(false)
-	p.endpoint.NotLoading()
 	p.setWaiting(true)
 	outcome, err := l.formation.Wait(ctx)
 	p.setWaiting(false)
 	if err != nil {
 		return nil, err
+	}
+	// This node's first call would finalize that cluster's upgrade, whatever its other nodes run. A recovery gives no version.
+	if joined := outcome.Joined; joined.GetClusterVersion() != 0 && version.Cluster(joined.ClusterVersion) < version.Oldest {
+		return nil, fmt.Errorf("release %s cannot join a cluster before version %d: decommission node %d, which was listed for it, finalize the upgrade to release %s, and start again",
+			version.Release, version.Oldest, joined.GetNode(), version.Oldest.Release())
 	}
 	if loss != nil {
 		p.log.Warn("setting old data aside", "node", id.Node, "old_files", p.dir.SetAsidePath())
@@ -95,6 +98,7 @@ func (p *process) findCluster(ctx context.Context, l *lobby, loss error) (*membe
 	if err := p.dir.Write(datadir.AdmissionFile, view.Encode()); err != nil {
 		return nil, err
 	}
+	p.blank.Store(false)
 	if err := p.dir.Assign(outcome.Cluster, node); err != nil {
 		return nil, err
 	}

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
 	"tallybrook.example/leasekeeper/internal/cluster/formation"
 	"tallybrook.example/leasekeeper/internal/gateway/etcdkv"
@@ -101,9 +100,6 @@ func (l *lobby) called(cluster, member string) {
 }
 
 func (l *lobby) Hello(ctx context.Context, req *peerpb.HelloRequest) (*peerpb.HelloResponse, error) {
-	if l.process.conversion.called() {
-		return nil, status.Errorf(codes.Unavailable, "the node is %s", *l.process.phase.Load())
-	}
 	if err := await(ctx, l.opened); err != nil {
 		return nil, err
 	}
@@ -145,9 +141,6 @@ func (l *lobby) Init(stream api.Admin_InitServer) error {
 		}
 		layout := bootstrap.LayoutFromProto(req)
 		layout.Version = commonVersion(waiting)
-		if layout.Version < version.V4 {
-			layout.Source.Cluster = "" // Earlier releases would leave it out of their replicas of the placement range.
-		}
 		if layout.Source.Backup != "" {
 			now := l.process.cfg.Clock.Now().Wall
 			layout.Source.Planned, layout.Source.Began = bootstrap.PlanTime(req.GetRestore(), now), bootstrap.RestoreTime(req.GetRestore(), now)

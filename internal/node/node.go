@@ -25,7 +25,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/ops/guard"
 	"tallybrook.example/leasekeeper/internal/ops/security"
 	"tallybrook.example/leasekeeper/internal/ops/web"
-	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store/loop"
@@ -61,20 +60,14 @@ type process struct {
 	// It changes only under files, so whoever holds that may use them meanwhile.
 	files   sync.Mutex
 	waiting bool
-	// voted means that the last member took part in its ranges.
-	voted bool
 	// first means that the node's ID is new, and that this process asked for it under a name that no earlier one used.
 	first bool
 	// declaredCurrent means that the flags confirm a copied directory, as 'node confirm' would.
 	declaredCurrent bool
 	// applicants outlast each of the node's identities.
 	applicants applicants
-	// conversion holds a directory of release 0.1 back until it can take part.
-	conversion conversion
-	// loading means that the directory, the log or the state is being opened.
-	loading atomic.Bool
-	// versionRead means that version has the stage that the directory stores.
-	versionRead atomic.Bool
+	// blank means that the directory is known never to have had a cluster, and so has missed no revocation.
+	blank atomic.Bool
 	// phase says why there is no store.
 	phase atomic.Pointer[string]
 	// aborted takes a failure after which the node cannot stop cleanly.
@@ -93,10 +86,7 @@ func Run(ctx context.Context, cfg Config) error {
 	p.version = version.NewGate(version.Oldest)
 	p.web = web.New(p.log)
 	defer p.web.Close()
-	p.cfg.FS = disk.Observe(cfg.FS, func() {
-		p.web.CountSync()
-		p.noteDiskUse()
-	}, p.noteDiskUse)
+	p.cfg.FS = disk.Observe(cfg.FS, p.web.CountSync)
 	if err := p.fitLimits(); err != nil {
 		return err
 	}
@@ -179,19 +169,19 @@ func (p *process) enter(phase string) {
 
 // run takes the directory through one identity after another.
 func (p *process) run(ctx context.Context) (err error) {
-	p.endpoint.StillLoading()
-	p.loading.Store(true)
 	lobby := p.openLobby()
 	defer func() { lobby.close() }()
 	p.loadRevoked()
-	if !p.awaitConversion(ctx) {
-		p.log.Info("stopped")
-		return nil
+	if obstacle := datadir.CheckRolling(p.cfg.FS, p.cfg.Dir); obstacle != nil {
+		if !p.cfg.Migrate {
+			return obstacle
+		}
+		p.log.Warn("migrating the data directory: delete its old files once the cluster has been checked", "kept_in", p.cfg.FS.PathJoin(p.cfg.Dir, datadir.KeptName))
 	}
 	p.dropBallast()
 	p.declaredCurrent = p.cfg.Moved && p.cfg.TrustDisk
 	p.dir, err = datadir.Open(datadir.Options{
-		FS: p.cfg.FS, Path: p.cfg.Dir, Region: p.cfg.Region, Now: p.cfg.Clock.Now().Wall, Current: p.declaredCurrent,
+		FS: p.cfg.FS, Path: p.cfg.Dir, Region: p.cfg.Region, Now: p.cfg.Clock.Now().Wall, Current: p.declaredCurrent, Migrate: p.cfg.Migrate,
 	})
 	if err != nil {
 		return err
@@ -199,12 +189,9 @@ func (p *process) run(ctx context.Context) (err error) {
 	defer func() { err = errors.Join(err, p.dir.Close()) }()
 	defer p.keepGuardsFiles()()
 	p.version.Advance(p.dir.Identity().Stage)
-	p.versionRead.Store(true)
+	p.blank.Store(p.dir.Identity().Cluster == "")
 	var loss error
 	for {
-		if id := p.dir.Identity(); id.Former.Node != 0 {
-			p.endpoint.Remember(id.Cluster, id.Former.Node, health.Party{History: id.Former.History, Voting: id.Former.Voting})
-		}
 		began := time.Now()
 		err := p.live(ctx, lobby, loss)
 		if err == nil || errors.Is(err, context.Canceled) {
@@ -218,7 +205,7 @@ func (p *process) run(ctx context.Context) (err error) {
 		case errors.Is(err, errUnusable), errors.Is(err, membership.ErrIDTaken):
 			loss = err
 		case errors.Is(err, loop.ErrOldDisk):
-			if err := p.dir.MarkOld(err.Error(), p.voted); err != nil {
+			if err := p.dir.MarkOld(err.Error()); err != nil {
 				return fmt.Errorf("node in %s: %w", p.cfg.Dir, err)
 			}
 		case reopens(err):
@@ -230,7 +217,6 @@ func (p *process) run(ctx context.Context) (err error) {
 		default:
 			return fmt.Errorf("node in %s: %w", p.cfg.Dir, err)
 		}
-		p.loading.Store(true)
 		if err := p.dir.NextProcess(p.cfg.Clock.Now().Wall); err != nil {
 			return fmt.Errorf("node in %s: %w", p.cfg.Dir, err)
 		}
@@ -267,24 +253,12 @@ func (p *process) live(ctx context.Context, lobby *lobby, loss error) error {
 	} else if err != nil {
 		return err
 	}
-	defer func() { p.voted = m.store.Monitor.Status().Vetted }()
 	return m.run(ctx)
 }
 
-// noteDiskUse follows each read and sync.
-func (p *process) noteDiskUse() {
-	if p.loading.Load() {
-		p.endpoint.StillLoading()
-	}
-}
-
-// load opens the log and state. Starting peers wait meanwhile, since those may prove them
-// old, but only for as long as it gets on.
+// load opens the log and state.
 func (p *process) load(view *membership.View, lobby *lobby, held *marker.Marker) (*member, error) {
 	p.enter("loading replicas")
-	p.endpoint.StillLoading()
-	p.loading.Store(true)
-	defer p.loading.Store(false)
 	if err := p.dir.Check(); err != nil {
 		return nil, err
 	}

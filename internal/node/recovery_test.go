@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -111,7 +110,7 @@ func (n *testNode) damageLog() {
 func (n *testNode) runUntilItTakesAnID() <-chan error {
 	failing, ended := n.cfg, make(chan error, 1)
 	failing.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpCreate && strings.HasPrefix(filepath.Base(op.Path), "reach") {
+		if op.Kind == errorfs.OpRemoveAll && filepath.Base(op.Path) == "reach" {
 			if _, err := os.Stat(filepath.Join(n.cfg.Dir, "set-aside")); err == nil {
 				return syscall.EIO
 			}

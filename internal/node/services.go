@@ -106,7 +106,7 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 		kvframes.Serve(m.withCaller(ctx, conn), conn, forUsers, m.inbox, &m.driver)
 	}
 	api.RegisterBackupServer(s.Clients, backup.NewService(backup.Node{
-		Cluster: m.id.Cluster, Members: m.tracker, Store: m.store, Do: m.router.Do, Version: m.version, FS: m.cfg.FS, Dir: m.cfg.Dir, Logger: m.log,
+		Cluster: m.id.Cluster, Members: m.tracker, Store: m.store, Do: m.router.Do, FS: m.cfg.FS, Dir: m.cfg.Dir, Logger: m.log,
 		Revoked: m.security,
 	}))
 	api.RegisterSecurityServer(s.Clients, m.security)

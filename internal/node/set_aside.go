@@ -40,16 +40,14 @@ func (m *member) noteSetAside() {
 
 // examination is how far the comparison of one store's copies with their ranges has come.
 type examination struct {
-	// It begins again when the digest of the known epochs changes, a recovery gives the store's node up, or a fork becomes possible.
-	epochs           []byte
-	givenUp, mayFork bool
+	// It begins again when the digest of the known epochs changes, or a recovery gives the store's node up.
+	epochs  []byte
+	givenUp bool
 
 	// open has the copies that have not been saved, and whose ranges may yet be recovered without their writes.
 	open []*api.RangeCopy
 	// compared means that each has been compared once.
 	compared bool
-	// untraced means that some copy has that fate.
-	untraced bool
 	// unreadable is why the files cannot be opened. Damage is a usual reason for setting them aside.
 	unreadable error
 }
@@ -61,18 +59,14 @@ func (m *member) examineSetAside(ctx context.Context) {
 	// An attempt has as long as it needs, since it may copy large ranges.
 	system.Repeat(ctx, m.log, "looking for writes that only data set aside has", examineEvery, func(context.Context) error {
 		stores, err := m.dir.SetAside()
-		open, untraced := 0, int64(0)
+		open := 0
 		for _, s := range stores {
 			if begun[s] == nil {
 				begun[s] = &examination{}
 			}
 			err = errors.Join(err, m.examine(ctx, s, begun[s]))
 			open += len(begun[s].open)
-			if begun[s].untraced {
-				untraced++
-			}
 		}
-		m.store.Lifecycle.UntracedAside.Store(untraced)
 		m.store.Lifecycle.Unexamined.Store(open > 0 || err != nil)
 		return err
 	})
@@ -85,13 +79,12 @@ func (m *member) examine(ctx context.Context, s datadir.Store, e *examination) e
 		return err
 	}
 	was, _ := m.tracker.View().Node(s.Node)
-	mayFork := e.mayFork || m.store.Lifecycle.StoredMayFork(s.Log)
-	if len(spans) == 0 && !was.Lost && !mayFork {
-		return nil // With no override and no trusted disk, each range has every write that it acknowledged.
+	if len(spans) == 0 && !was.Lost {
+		return nil // With no override, each range has every write that it acknowledged.
 	}
-	if !bytes.Equal(digestOf(spans), e.epochs) || was.Lost != e.givenUp || mayFork != e.mayFork {
+	if !bytes.Equal(digestOf(spans), e.epochs) || was.Lost != e.givenUp {
 		m.store.Lifecycle.Unexamined.Store(true)
-		fresh := examination{epochs: digestOf(spans), givenUp: was.Lost, mayFork: mayFork}
+		fresh := examination{epochs: digestOf(spans), givenUp: was.Lost}
 		if err := m.listCopies(ctx, s, &fresh); err != nil {
 			return err
 		}
@@ -104,8 +97,7 @@ func (m *member) examine(ctx context.Context, s datadir.Store, e *examination) e
 	fates, err := m.fatesOf(ctx, s.Node, e, &known)
 	err = errors.Join(err, m.keepCopies(ctx, s, e.open, fates))
 	e.open, e.compared = slices.DeleteFunc(e.open, func(held *api.RangeCopy) bool {
-		e.untraced = e.untraced || fates[held] == untraced
-		return fates[held] == unneeded || fates[held] == untraced
+		return fates[held] == unneeded
 	}), err == nil
 	return err
 }
@@ -136,7 +128,7 @@ func (m *member) fatesOf(ctx context.Context, node ranges.NodeID, e *examination
 			return fates, err
 		}
 		// Only a recovery makes it worth looking up every range again while one still names the node.
-		if fates[held] = e.fateOf(held, current, node); fates[held] == undecided && e.compared {
+		if fates[held] = fateOf(held, current, node); fates[held] == undecided && e.compared {
 			break
 		}
 	}
@@ -148,28 +140,19 @@ type fate int
 
 const (
 	unneeded fate = iota + 1
-	// untraced stays where it is, since copying a whole node could fill the disk. The other voters that have its acknowledged writes raise any alarm.
-	untraced
 	undecided
-	suspect
 	lacking
 )
 
-// fateOf takes the ranges that now have the keys of a copy in the files of node. Nothing
-// can prove that those descend from it, so it is kept whenever a second history is possible.
-func (e *examination) fateOf(held *api.RangeCopy, current []*ranges.Descriptor, node ranges.NodeID) (worst fate) {
-	mayFork := e.mayFork && (held.GetHead().GetIndex() != 0 || held.GetRevision() > 1)
+// fateOf takes the ranges that now have the keys of a copy in the files of node.
+func fateOf(held *api.RangeCopy, current []*ranges.Descriptor, node ranges.NodeID) (worst fate) {
 	for _, desc := range current {
 		f := unneeded
 		switch _, named := desc.On(node); {
 		case lifecycle.MayLack(desc, held):
 			f = lacking
-		case mayFork && (e.givenUp || desc.Overrides(ranges.FromProto(held.GetRange()))):
-			f = suspect
 		case named:
 			f = undecided
-		case mayFork:
-			f = untraced
 		}
 		worst = max(worst, f)
 	}
@@ -178,14 +161,13 @@ func (e *examination) fateOf(held *api.RangeCopy, current []*ranges.Descriptor, 
 
 // keepCopies saves the copies whose fates call for that, and makes each unneeded once it has.
 func (m *member) keepCopies(ctx context.Context, s datadir.Store, copies []*api.RangeCopy, fates map[*api.RangeCopy]fate) error {
-	reasons := map[fate]lifecycle.Reason{suspect: lifecycle.OfAnUntracedHistory, lacking: lifecycle.OfAnOlderEpoch}
-	copies = slices.DeleteFunc(slices.Clone(copies), func(held *api.RangeCopy) bool { return reasons[fates[held]] == "" })
+	copies = slices.DeleteFunc(slices.Clone(copies), func(held *api.RangeCopy) bool { return fates[held] != lacking })
 	if len(copies) == 0 {
 		return nil
 	}
 	return m.useSetAside(ctx, s, func(old *rebuild.Service, kept []string) (failure error) {
 		for _, held := range copies {
-			if err := m.store.Rebuilder.KeepCopy(ctx, old, held, reasons[fates[held]]); err != nil {
+			if err := m.store.Rebuilder.KeepCopy(ctx, old, held); err != nil {
 				failure = err // The others may be smaller, or sound.
 				continue
 			}
@@ -256,6 +238,9 @@ func (m *member) freeSetAside(ctx context.Context, cluster *admin.Service) {
 
 // preserve returns nil once deleting s would lose no write.
 func (m *member) preserve(ctx context.Context, s datadir.Store) error {
+	if datadir.TrustedDisks(m.cfg.FS, s.Log) {
+		return fmt.Errorf("if a trusted disk was restored, %s may have writes that the cluster lacks: move or delete it yourself", s.State)
+	}
 	var e examination
 	if err := m.examine(ctx, s, &e); err != nil {
 		return err
@@ -265,11 +250,8 @@ func (m *member) preserve(ctx context.Context, s datadir.Store) error {
 
 // obstacle says why the node must not delete s.
 func (e *examination) obstacle(s datadir.Store) error {
-	switch {
-	case len(e.open) > 0:
+	if len(e.open) > 0 {
 		return fmt.Errorf("the directory still names node %d in some ranges", s.Node)
-	case e.untraced:
-		return fmt.Errorf("if a trusted disk was restored, %s may have writes that the cluster lacks: move or delete it yourself", s.State)
 	}
 	return e.unreadable
 }

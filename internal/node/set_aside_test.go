@@ -51,29 +51,24 @@ func TestACopyThatWasSetAsideIsSavedUnlessItsRangeMustHaveItsWrites(t *testing.T
 	at := &api.LogPosition{Term: 2, Index: 8}
 	held := &api.RangeCopy{Range: naming.Proto(), Head: at, Last: at}
 	for name, c := range map[string]struct {
-		files   examination
 		current ranges.Descriptor
 		want    fate
 	}{
-		"its range has moved on":                  {examination{}, moved, unneeded},
-		"its range may yet be recovered":          {examination{}, naming, undecided},
-		"a recovery went on from a later entry":   {examination{givenUp: true}, continued, unneeded},
-		"that entry may be another history's":     {examination{givenUp: true, mayFork: true}, continued, suspect},
-		"another history may have moved on":       {examination{mayFork: true}, moved, untraced},
-		"and its fellows may be given up with it": {examination{givenUp: true, mayFork: true}, moved, suspect},
-		"a recovery started no epoch":             {examination{givenUp: true}, ranges.Descriptor{Generation: ranges.GenerationLeap}, lacking},
+		"its range has moved on":                {moved, unneeded},
+		"its range may yet be recovered":        {naming, undecided},
+		"a recovery went on from a later entry": {continued, unneeded},
+		"a recovery started no epoch":           {ranges.Descriptor{Generation: ranges.GenerationLeap}, lacking},
 	} {
-		if got := c.files.fateOf(held, []*ranges.Descriptor{&c.current}, 7); got != c.want {
+		if got := fateOf(held, []*ranges.Descriptor{&c.current}, 7); got != c.want {
 			t.Errorf("%s: the fate is %d, not %d", name, got, c.want)
 		}
 	}
 }
 
-func TestUntracedFilesThatWereSetAsideAreNeitherCopiedNorDeleted(t *testing.T) {
-	// This member has no files, so any attempt to copy would panic.
-	held := &api.RangeCopy{}
-	must(t, new(member).keepCopies(t.Context(), datadir.Store{}, []*api.RangeCopy{held}, map[*api.RangeCopy]fate{held: untraced}))
-	if (&examination{untraced: true}).obstacle(datadir.Store{}) == nil {
+func TestFilesThatWereSetAsideWhileDisksWereTrustedAreNotDeleted(t *testing.T) {
+	m := &member{process: &process{cfg: Config{FS: vfs.NewMem()}}}
+	must(t, errors.Join(disk.MakeDir(m.cfg.FS, "/log"), disk.WriteFile(m.cfg.FS, "/log/trust", []byte("open\n0"))))
+	if m.preserve(t.Context(), datadir.Store{Log: "/log"}) == nil {
 		t.Error("the node may delete them")
 	}
 }

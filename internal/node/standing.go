@@ -1,7 +1,6 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -9,14 +8,9 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/formation"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
-	"tallybrook.example/leasekeeper/internal/cluster/system"
-	"tallybrook.example/leasekeeper/internal/node/datadir"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/store/loop"
 )
-
-// Without this a store would not wait for its slow peers at a start.
-var _ loop.Dialer = network{}
 
 // stand records the start of a member whose store has opened and has yet to run, and
 // has it answer as its node.
@@ -28,9 +22,6 @@ func (m *member) stand() error {
 		return errors.Join(err, m.store.Stop())
 	}
 	m.id = m.dir.Identity()
-	for _, peer := range m.id.MisledBy {
-		m.store.Lifecycle.Doubt(peer)
-	}
 	m.noteSetAside()
 	m.lobby.formation.Become(formation.Member{Cluster: m.id.Cluster, Node: uint32(m.id.Node), Lists: func(addr string) bool {
 		return slices.ContainsFunc(m.tracker.View().Nodes, func(n membership.Node) bool { return n.Addr == addr })
@@ -60,30 +51,6 @@ func (m *member) party(peer ranges.NodeID) health.Party {
 }
 
 func (m *member) provedOld(proof string) { m.fail(fmt.Errorf("%w: %s", loop.ErrOldDisk, proof)) }
-
-func (m *member) misledBy(peer ranges.NodeID) {
-	m.store.Lifecycle.Doubt(peer)
-	if !m.store.Lifecycle.MayFork() {
-		return // The old disk did not count, or else its ranges began a new recovery epoch.
-	}
-	m.log.Error("a peer took part after it had lost writes that it acknowledged", "peer", peer)
-	m.misleaders.Store(peer, true)
-}
-
-// saveMisleaders lets the doubt outlast a restart, after which the peer may not be there to cast it again.
-func (m *member) saveMisleaders(ctx context.Context) {
-	system.Repeat(ctx, m.log, "recording a peer that has lost writes", datadir.PulseEvery, func(context.Context) (err error) {
-		for peer := range m.misleaders.Range {
-			err = errors.Join(err, m.dir.MarkMisled(peer.(ranges.NodeID)))
-		}
-		return err
-	})
-}
-
-func (m *member) replaced(peer ranges.NodeID) bool {
-	record, _ := m.tracker.View().Node(peer)
-	return record.Retired()
-}
 
 // excused reports whether a copy need not wait for a peer. That takes an operator's
 // word, since a peer that is merely silent or succeeded may yet bring proof.

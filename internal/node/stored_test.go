@@ -34,7 +34,7 @@ func stopAll(nodes []*testNode) {
 func nodesIn(t *testing.T, dir string) (nodes []*testNode) {
 	for i := range 5 {
 		n := newNode(t)
-		n.cfg.Dir, n.cfg.Moved, n.cfg.TrustDisk = filepath.Join(dir, fmt.Sprint(i+1)), true, true
+		n.cfg.Dir, n.cfg.Moved, n.cfg.TrustDisk, n.cfg.Migrate = filepath.Join(dir, fmt.Sprint(i+1)), true, true, true
 		nodes = append(nodes, n)
 	}
 	return nodes

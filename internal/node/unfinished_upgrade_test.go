@@ -17,7 +17,7 @@ func TestFinalizingThatHasReachedOneNodeFinishesByItself(t *testing.T) {
 	c := loadRecorded(t, filepath.Join("testdata", "stopped-2.zip"))
 	c.start()
 	reached := c.nodes[0]
-	awaitVersion(t, reached, version.V2)
+	awaitVersion(t, reached, version.Oldest)
 	reached.stop()
 	dir, err := datadir.Open(datadir.Options{FS: vfs.Default, Path: reached.cfg.Dir, Region: reached.cfg.Region})
 	must(t, err)

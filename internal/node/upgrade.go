@@ -49,18 +49,6 @@ func (m *member) followVersion(ctx context.Context) {
 	})
 }
 
-// takePart is advance, at the word of the node that is finalizing. Only that word shows that the upgrade is not final
-// yet. A floor that is found on the disk, or heard from a peer, may be from long ago.
-func (m *member) takePart(to version.Stage) error {
-	early := to.Floor == version.Latest && to.Active < version.Latest && m.version.Active() < version.Latest
-	err := m.advance(to)
-	if early && err == nil {
-		m.marker.NoteFinalizing()
-		m.store.Peers.Finalizing()
-	}
-	return err
-}
-
 // finishUpgrade completes a finalization that was cut short. There is no way back from one, so
 // waiting for an operator would only leave the cluster with an earlier release's guarantees.
 func (m *member) finishUpgrade(ctx context.Context) {
@@ -80,13 +68,13 @@ func (m *member) finishUpgrade(ctx context.Context) {
 func commonVersion(nodes []*peerpb.Candidate) version.Cluster {
 	common := version.Latest
 	for _, node := range nodes {
-		common = min(common, max(version.Cluster(node.GetLatestVersion()), version.V2))
+		common = min(common, version.Cluster(node.GetLatestVersion()))
 	}
 	return common
 }
 
 func (m *member) serveUpgrades(s *transport.Servers, vitals api.AdminLocalServer) {
-	local := upgrade.Local{Gate: m.version, Raise: m.takePart, Reports: m.store.Replicas.Reports}
+	local := upgrade.Local{Gate: m.version, Raise: m.advance}
 	api.RegisterUpgradeLocalServer(s.Nodes, local)
 	m.upgrades = upgrade.NewService(m.tracker, func(id ranges.NodeID) (upgrade.Node, error) {
 		if id == m.id.Node {

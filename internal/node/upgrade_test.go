@@ -1,21 +1,21 @@
 package node
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
-	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/node/datadir"
 )
 
 // awaitVersion returns once every node that has not been decommissioned answers that the cluster is at v.
@@ -40,7 +40,7 @@ func TestStoredClustersAreServedWholeBeforeAndAfterFinalizing(t *testing.T) {
 			t.Parallel()
 			c := loadRecorded(t, filepath.Join("testdata", name))
 			c.start()
-			awaitVersion(t, c.nodes[0], version.V2)
+			awaitVersion(t, c.nodes[0], version.Oldest)
 			c.checkEveryReplica()
 
 			upgrades := api.NewUpgradeClient(c.nodes[0].conn())
@@ -80,33 +80,6 @@ func TestANewClusterHasTheLatestVersionAndALoneNodeRemembersIt(t *testing.T) {
 	}
 }
 
-// greetedListener takes the greeting off each connection between nodes.
-type greetedListener struct{ net.Listener }
-
-func (l greetedListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	var head [3]byte
-	if _, err := io.ReadFull(conn, head[:]); err == nil {
-		_, _ = io.CopyN(io.Discard, conn, int64(head[2])) // gRPC meets the same error.
-	}
-	return conn, nil
-}
-
-// startFirstRelease answers every call with the refusal that a node of release 0.1 gives this program.
-func startFirstRelease(t *testing.T) (addr string, stop func()) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	server := grpc.NewServer(grpc.UnknownServiceHandler(func(any, grpc.ServerStream) error {
-		return status.Error(codes.FailedPrecondition, "this node speaks wire version 1, and the caller 3: run matching versions")
-	}))
-	go server.Serve(greetedListener{listener}) //nolint:errcheck // It fails only when it is stopped.
-	t.Cleanup(server.Stop)
-	return listener.Addr().String(), server.Stop
-}
-
 // contents returns every file under dir, by its path.
 func contents(t *testing.T, dir string) map[string]string {
 	files := map[string]string{}
@@ -121,53 +94,39 @@ func contents(t *testing.T, dir string) map[string]string {
 	return files
 }
 
-func TestADirectoryOfTheFirstReleaseIsLeftAloneUntilItCanTakePart(t *testing.T) {
+func TestADirectoryThatCannotRollIsRefusedUnchangedAndIsKeptWhenItMigrates(t *testing.T) {
 	t.Parallel()
-	c := loadCrashed(t)
-	oldAddr, stopOld := startFirstRelease(t)
-	first := c.nodes[0]
-	before := contents(t, filepath.Dir(first.cfg.Dir))
-	checkUnchanged := func(when string) {
-		t.Helper()
-		if !maps.Equal(contents(t, filepath.Dir(first.cfg.Dir)), before) {
-			t.Fatalf("a directory was changed %s", when)
-		}
-	}
+	const old = "--migrate. If the cluster runs release 0.4"
+	for name, advice := range map[string]string{
+		"crashed-1": old, "stopped-2": old, "crashed-3": old, "unfinalized-4": old, "trusted-4": "without --trust-disk", "crashed-4": "",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n := nodesIn(t, unzip(t, filepath.Join("testdata", name+".zip")))[0]
+			n.cfg.Migrate = false
+			if advice == "" {
+				must(t, datadir.CheckRolling(vfs.Default, n.cfg.Dir))
+				return
+			}
+			before := contents(t, n.cfg.Dir)
+			if err := Run(t.Context(), n.cfg); err == nil || !strings.Contains(err.Error(), advice) || !maps.Equal(contents(t, n.cfg.Dir), before) {
+				t.Fatalf("with no flag the node ended with %v, and must leave its directory unchanged", err)
+			}
 
-	first.start()
-	first.awaitPage("/readyz", "no other node of this release answers")
-	first.stop()
-	checkUnchanged("while its node was alone")
-
-	for _, n := range c.nodes {
-		n.cfg.Join = []string{first.cfg.Addr, oldAddr}
-		n.start()
-	}
-	for _, n := range c.nodes {
-		n.awaitPage("/readyz", oldAddr+" still runs release 0.1")
-	}
-	checkUnchanged("while a peer ran the first release")
-
-	stopOld()
-	for _, n := range c.nodes {
-		n.awaitPage("/readyz", "200 OK")
-	}
-}
-
-func TestAPausedPeerIsNotTakenForAStoppedOne(t *testing.T) {
-	t.Parallel()
-	c, paused := loadCrashed(t), value(net.Listen("tcp", "127.0.0.1:0"))
-	defer paused.Close()
-	dir := filepath.Dir(c.nodes[0].cfg.Dir)
-	before := contents(t, dir)
-	for _, n := range c.nodes[:2] {
-		n.cfg.Join = []string{c.nodes[0].cfg.Addr, paused.Addr().String()}
-		n.start()
-	}
-	for _, n := range c.nodes[:2] {
-		n.awaitPage("/readyz", "may still run release 0.1")
-	}
-	if !maps.Equal(contents(t, dir), before) {
-		t.Error("a directory was changed")
+			var id datadir.Identity
+			identity, err := datadir.Peek(vfs.Default, n.cfg.Dir, "identity")
+			must(t, errors.Join(err, json.Unmarshal(identity, &id)))
+			dir, err := datadir.Open(datadir.Options{FS: vfs.Default, Path: n.cfg.Dir, Region: id.Region, Migrate: true})
+			must(t, err)
+			must(t, errors.Join(dir.Close(), datadir.CheckRolling(vfs.Default, n.cfg.Dir)))
+			kept := contents(t, filepath.Join(n.cfg.Dir, datadir.KeptName))
+			for path, content := range before {
+				name, _ := filepath.Rel(n.cfg.Dir, path)
+				needed := name == "identity" || strings.HasPrefix(name, "log/") || strings.HasPrefix(name, "state/")
+				if got, found := kept[filepath.Join(n.cfg.Dir, datadir.KeptName, name)]; needed && (!found || got != content) {
+					t.Errorf("%s was not kept as it was", name)
+				}
+			}
+		})
 	}
 }

@@ -16,7 +16,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -100,7 +99,6 @@ func crashedUpgradeOf(t *testing.T, logs [][][]byte, committed uint64, damaged [
 		l.FinishWrite(write)
 		c.must(l.Close())
 
-		n.loop.Version = version.NewGate(version.V2)
 		c.boot(n, fs)
 	}
 	return c
@@ -249,7 +247,7 @@ func TestARecoveryGoesPastAnOldEntryThatNobodyCanEvaluate(t *testing.T) {
 		}
 		return survivor.Rebuilder.Prepare(ctx, []rebuild.Range{{Desc: ranges.FromProto(found.Copies[0].Range), Source: found.Copies[0]}})
 	})
-	c.rebuildAlone(survivor, true)
+	c.rebuildAlone(survivor)
 	survivor.expectReads(map[string]string{"g}0": "2", "g}1": keysLost, "g}2": "2", "g}total": keysLost})
 }
 
@@ -280,6 +278,6 @@ func TestAKeyThatNoReplicaHasCostsOnlyTheKeysThatDependOnIt(t *testing.T) {
 	survivor := c.nodes[finished]
 	c.halt(c.around(survivor)...)
 	c.advance(15 * time.Second)
-	c.rebuildAlone(survivor, true)
+	c.rebuildAlone(survivor)
 	survivor.expectReads(map[string]string{"g}0": "2", "g}1": "2", "g}2": "2", "g}total": "3", "g}4": keysLost, "g}other": keysLost})
 }

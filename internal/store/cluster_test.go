@@ -15,6 +15,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store/loop"
@@ -81,7 +82,8 @@ func newClusterAt(t testing.TB, v version.Cluster, first replica.State, fill fun
 	return c, c.nodes[holder]
 }
 
-// addNode starts a store whose replicas of the given ranges are all at first.
+// addNode starts a store whose replicas of the given ranges are all at first. Its later processes keep its
+// incarnation, so a disk that a test puts back counts as if the machine's memory had been restored with it.
 func (c *cluster) addNode(id ranges.NodeID, v version.Cluster, first replica.State, fill func(*node), descs ...*ranges.Descriptor) {
 	n := &node{cluster: c, disk: vfs.NewCrashableMem()}
 	fill(n)
@@ -91,12 +93,12 @@ func (c *cluster) addNode(id ranges.NodeID, v version.Cluster, first replica.Sta
 	w := engine.NewWriter()
 	for _, desc := range descs {
 		w.SaveDescriptor(desc)
-		first.Desc = desc
+		first.Desc, first.Roll.Strict = desc, true
 		w.SaveProgress(&first)
 	}
 	c.must(w.Commit())
 	n.Store, err = New(loop.Config{
-		Node: id, Process: 1, FS: fs, LogDir: "log", Engine: engine,
+		Node: id, Process: 1, Incarnation: proof.NewIncarnation(uint64(id)<<8, true), FS: fs, LogDir: "log", Engine: engine,
 		Clock: c, Network: n, Workers: n, Logger: slog.New(slog.DiscardHandler), Version: version.NewGate(v),
 	})
 	c.must(err)

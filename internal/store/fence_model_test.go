@@ -13,7 +13,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store/loop"
-	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
 var overrideSeeds = flag.Int("override-seeds", 20, "how many random runs of overrides to try")
@@ -125,7 +124,7 @@ func (o *overrides) act() {
 		o.recoverSide()
 	case 4:
 		o.boot(n, o.image(n))
-		o.watch(2 * peer.WitnessWait)
+		o.watch(2 * time.Second)
 	case 5:
 		o.tell(n, o.anyNode())
 	case 6:

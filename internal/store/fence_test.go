@@ -3,7 +3,6 @@ package store
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -14,10 +13,8 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/store/lifecycle"
-	"tallybrook.example/leasekeeper/internal/store/peer"
 	"tallybrook.example/leasekeeper/internal/store/rebuild"
 )
 
@@ -88,7 +85,7 @@ func recoveredWithout(t *testing.T) (c *site, unknown, survivors []*node, rebuil
 	for _, n := range survivors {
 		c.boot(n, c.image(n))
 	}
-	c.advance(2 * peer.WitnessWait)
+	c.advance(2 * time.Second)
 	rebuilt = c.recoverFrom(survivors[0], false, survivors[1])
 	c.result(c.holderAmong(survivors...).write("balance", "150"))
 	return c, unknown, survivors, rebuilt
@@ -401,15 +398,13 @@ func TestAnEpochFencesOnlyTheRangesThatHaveItsKeys(t *testing.T) {
 	c.result(c.holderAmong(c.nodes...).write("a", "the left half serves"))
 }
 
-func TestARecoveryWithNoEpochIsRefusedOnceTheClusterHasThem(t *testing.T) {
-	for v, refused := range map[version.Cluster]bool{version.V2: false, version.V3: true} {
-		c, survivor := newTrustingSite(t, v, voters(3)...)
-		b := rebuild.Range{Term: 1 << 16, Desc: &ranges.Descriptor{ID: theRange + 1, Space: api.Space_SPACE_SYSTEM, Generation: 100}}
-		c.call(func(ctx context.Context) error {
-			if err := survivor.Rebuilder.Prepare(ctx, []rebuild.Range{b}); (err != nil) != refused {
-				return fmt.Errorf("at version %d, refused is not %t: %w", v, refused, err)
-			}
-			return nil
-		})
-	}
+func TestARecoveryWithNoEpochIsRefused(t *testing.T) {
+	c, survivor := newSite(t, voters(3)...)
+	b := rebuild.Range{Term: 1 << 16, Desc: &ranges.Descriptor{ID: theRange + 1, Space: api.Space_SPACE_SYSTEM, Generation: 100}}
+	c.call(func(ctx context.Context) error {
+		if err := survivor.Rebuilder.Prepare(ctx, []rebuild.Range{b}); err == nil {
+			return errors.New("it was not refused")
+		}
+		return nil
+	})
 }

@@ -9,27 +9,15 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
-	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
-	"tallybrook.example/leasekeeper/internal/store/peer"
 	"tallybrook.example/leasekeeper/internal/store/stats"
 )
-
-// newTrustingSite is newSite with nodes that trust every disk that they start on, as it takes to get a fork.
-func newTrustingSite(t *testing.T, v version.Cluster, roles ...api.Role) (*site, *node) {
-	c, holder := newClusterAt(t, v, replica.State{Applied: replica.Origin}, func(*node) {}, roles...)
-	for _, n := range c.nodes {
-		n.loop.Network, n.loop.TrustDisk = courier{n}, true
-	}
-	return &site{c}, holder
-}
 
 // forkWithSplits gives the key "z" two histories. In the first it is "first", and is split off again
 // at each of the given keys. In the second it has each of the values. It returns a node of each
 // history, just as they meet. The node whose disk went back takes no further part.
 func forkWithSplits(t *testing.T, secondLeads bool, splits []string, values ...string) (c *site, first, second *node) {
-	c, first = newTrustingSite(t, version.Latest, voters(3)...)
+	c, first = newSite(t, voters(3)...)
 	c.advance(time.Second)
 	second, forgetful := c.around(first)[0], c.around(first)[1]
 	c.halt(second)
@@ -70,9 +58,6 @@ func (n *node) urgentSnapshot(st replica.State, to *node) []byte {
 	snap := n.loop.Engine.Snapshot(st, member.ID)
 	defer snap.Close()
 	snap.Urgent = true
-	if r := n.Replicas.Get(st.Desc.ID); r != nil && r.State == st {
-		snap.Lineage = r.Lineage
-	}
 	var stream bytes.Buffer
 	_, err := snap.WriteTo(&stream)
 	n.cluster.must(err)
@@ -86,11 +71,6 @@ func (c *site) offer(n *node, snapshot []byte) (err error) {
 		c.advance(200 * time.Millisecond)
 	}
 	return err
-}
-
-// oldDisk returns the node that is none of the others.
-func (c *site) oldDisk(others ...*node) *node {
-	return c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return !slices.Contains(others, n) })]
 }
 
 // copiesOf returns, in order, the key's values in the nodes' files and in their replicas, whether or not those serve.
@@ -137,8 +117,7 @@ func TestNeitherOfTwoHistoriesWinsAndARecoveryKeepsBoth(t *testing.T) {
 	}{
 		"no split": {true, nil, []string{"second"}},
 		"both are in one term, in which the first has split": {false, []string{"m"}, []string{"1", "2", "3", "4", "5", "6", "second"}},
-		"the first has split again and again":                {false, []string{"c", "m", "t"}, []string{"second"}},
-		"it has, and the second has a leader":                {true, []string{"c", "m", "t"}, []string{"second"}},
+		"the first has split again and again":                {true, []string{"c", "m", "t"}, []string{"second"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c, first, second := forkWithSplits(t, tc.secondLeads, tc.splits, tc.values...)
@@ -149,7 +128,7 @@ func TestNeitherOfTwoHistoriesWinsAndARecoveryKeepsBoth(t *testing.T) {
 				c.boot(first, c.image(first))
 				c.boot(second, c.image(second))
 			}
-			c.advance(2 * peer.WitnessWait)
+			c.advance(2 * time.Second)
 			c.recoverFrom(second, true, first)
 			c.advance(15 * time.Second)
 			if got, all := c.holderAmong(first, second).valueOf("z"), c.copiesOf("z", first, second); got != "second" || !slices.Equal(all, both) {
@@ -162,35 +141,7 @@ func TestNeitherOfTwoHistoriesWinsAndARecoveryKeepsBoth(t *testing.T) {
 	}
 }
 
-// The parent does not lead, so it looks like one that is behind. Only the halves' sender has met the old disk.
-func TestAParentIsKeptWhenOnlyTheSenderOfItsHalvesKnowsOfAnOldDisk(t *testing.T) {
-	c, first, second := forkWithSplits(t, true, []string{"c", "m", "t"}, "1", "2", "3", "4", "5", "6", "second")
-	c.boot(second, c.image(second))
-	for _, n := range []*node{first, second} {
-		n.Replicas.Get(theRange).Keeping.BackoffUntil = c.now.Mono.Add(3 * time.Second)
-	}
-	first.Lifecycle.Doubt(c.oldDisk(first, second).loop.Node)
-	c.advance(20 * time.Second)
-	c.expectNoWinner("z", []string{"first", "second"}, first, second)
-}
-
-// The witness stays away until the other history has removed it, so no append or snapshot shows the conflict.
-func TestAnotherHistorysRemovalDeletesNothing(t *testing.T) {
-	c, first, second := forkWithSplits(t, true, nil, "second")
-	c.halt(second)
-	first.Lifecycle.Doubt(c.oldDisk(first, second).loop.Node)
-	proof := *second.Replicas.Get(theRange).State.Desc
-	proof.Generation++
-	proof.Replicas = slices.DeleteFunc(slices.Clone(proof.Replicas), func(r ranges.Replica) bool { return r.Node == first.loop.Node })
-	for range 3 {
-		c.advance(2 * time.Second)
-		first.Lifecycle.Forget(&proof)
-	}
-	c.advance(time.Second)
-	c.expectNoWinner("z", []string{"first"}, first)
-}
-
-// Nothing but the bounds, or the word of an old disk, shows these snapshots to be of another history.
+// Nothing but the bounds shows these snapshots to be of another history.
 func TestASnapshotOfAnotherHistoryReplacesNothing(t *testing.T) {
 	for name, tc := range map[string]struct {
 		splits []string
@@ -202,9 +153,6 @@ func TestASnapshotOfAnotherHistoryReplacesNothing(t *testing.T) {
 		}},
 		"a half that the parent has gone past": {nil, func(_ *site, first, _ *node, st *replica.State) {
 			st.Desc.ID, st.Desc.Span.Start, st.Born = 70, []byte("m"), replica.Position{Index: 2, Term: 1}
-		}},
-		"the range has an old disk": {nil, func(c *site, first, second *node, _ *replica.State) {
-			first.Lifecycle.Doubt(c.oldDisk(first, second).loop.Node)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -227,8 +175,8 @@ func TestASnapshotOfAnotherHistoryReplacesNothing(t *testing.T) {
 
 // lastWriteMeets returns the second history's node once it has met the first. Only the old disk knew its last write to be committed.
 // Both histories have had a lease in one term. The first's next term, which goOn starts, begins just at that write.
-func lastWriteMeets(t *testing.T, told bool, goOn func(c *site, holder, other *node)) *node {
-	c, first := newTrustingSite(t, version.Latest, voters(3)...)
+func lastWriteMeets(t *testing.T, goOn func(c *site, holder, other *node)) *node {
+	c, first := newSite(t, voters(3)...)
 	c.advance(time.Second)
 	second, forgetful := c.around(first)[0], c.around(first)[1]
 	c.halt(second)
@@ -248,15 +196,12 @@ func lastWriteMeets(t *testing.T, told bool, goOn func(c *site, holder, other *n
 	}
 	c.halt(forgetful)
 	c.boot(first, c.image(first))
-	if told {
-		second.Lifecycle.Doubt(forgetful.loop.Node)
-	}
 	c.advance(15 * time.Second)
 	return second
 }
 
 func TestALastWriteIsKeptBeforeAnotherHistorysLeaseOverwritesIt(t *testing.T) {
-	kept := lastWriteMeets(t, false, func(c *site, holder, other *node) {
+	kept := lastWriteMeets(t, func(c *site, holder, other *node) {
 		for _, move := range [][2]*node{{holder, other}, {other, holder}} {
 			move[0].Replicas.Transfer(theRange, move[1].loop.Node, func(error) {})
 			c.advance(time.Second)
@@ -267,31 +212,10 @@ func TestALastWriteIsKeptBeforeAnotherHistorysLeaseOverwritesIt(t *testing.T) {
 	}
 }
 
-// Nothing in the other history's entries shows it to be one, so the replica stops only on word of the old disk.
-func TestALastWriteIsKeptBeforeATermWithNoLeaseOverwritesIt(t *testing.T) {
-	goOn := func(c *site, holder, other *node) {
-		c.result(holder.write("a", "first"))
-		r := holder.Replicas.Get(theRange)
-		r.Group.StepDown()
-		r.Upkeep.MarkDamaged() // So that it does not acquire before the crash.
-		r.Group.Stand()
-		c.await("a leader", r.Group.Leading)
-		c.halt(other)
-		c.advance(100 * time.Millisecond)
-	}
-	if kept := lastWriteMeets(t, true, goOn).keptValues("z"); !slices.Equal(kept, []string{"last"}) {
-		t.Errorf("the kept histories have %v", kept)
-	}
-	// The write is saved by itself. The replica stops at a later entry, and keeps what it had applied.
-	if kept := lastWriteMeets(t, false, goOn).keptValues("z"); !slices.Equal(kept, []string{"1", "last"}) {
-		t.Errorf("with no word of the old disk, the kept histories have %v", kept)
-	}
-}
-
-// forkApart gives the key "z" the value "first" among ours, and "second" among theirs. Our history
-// removes their nodes. If theirs removes ours too, neither ever sends the other a message about the range.
-func forkApart(t *testing.T, v version.Cluster, bothMove bool) (c *site, ours, theirs []*node) {
-	c, first := newTrustingSite(t, v, voters(5)...)
+// forkApart gives the key "z" the value "first" among ours, and "second" among theirs. Each history
+// removes the other's nodes, so neither ever sends the other a message about the range.
+func forkApart(t *testing.T) (c *site, ours, theirs []*node) {
+	c, first := newSite(t, voters(5)...)
 	c.advance(time.Second)
 	others := c.around(first)
 	forgetful, ours, theirs := others[0], []*node{first, others[1]}, others[2:]
@@ -314,15 +238,10 @@ func forkApart(t *testing.T, v version.Cluster, bothMove bool) (c *site, ours, t
 	for _, n := range theirs {
 		c.boot(n, c.image(n))
 	}
-	if bothMove {
-		goOnWithout(ours, theirs, "second")
-	} else {
-		goOnWithout(nil, theirs, "second")
-	}
+	goOnWithout(ours, theirs, "second")
 	c.halt(forgetful)
 	for _, n := range ours {
 		c.boot(n, c.image(n))
-		n.Lifecycle.Doubt(forgetful.loop.Node)
 	}
 	c.advance(5 * time.Second)
 	return c, ours, theirs
@@ -346,44 +265,34 @@ func (c *site) choose(nodes ...*node) (chosen *ranges.Descriptor) {
 }
 
 func TestOfTwoHistoriesWithNoMemberInCommonTheChosenOneGoesOnAndTheOtherIsKept(t *testing.T) {
-	for _, v := range []version.Cluster{version.V2, version.V3} {
-		c, ours, theirs := forkApart(t, v, true)
-		proof := c.choose(ours...)
-		if started := proof.RecoveryEpoch() != 0; started != (v == version.V3) {
-			t.Errorf("at version %d, the range is in epoch %d", v, proof.RecoveryEpoch())
+	c, ours, theirs := forkApart(t)
+	proof := c.choose(ours...)
+	if proof.RecoveryEpoch() == 0 {
+		t.Error("the range has started no epoch")
+	}
+	c.expectNoWinner("z", []string{"second"}, theirs...)
+	for _, n := range theirs {
+		n.Lifecycle.Forget(proof)
+		if c.advance(time.Second); n.Lifecycle.Leftovers.Count() > 0 || !slices.Equal(n.keptValues("z"), []string{"second"}) {
+			t.Errorf("node %d has %d leftovers, and keeps %v", n.loop.Node, n.Lifecycle.Leftovers.Count(), n.keptValues("z"))
 		}
-		c.expectNoWinner("z", []string{"second"}, theirs...)
-		for _, n := range theirs {
-			n.Lifecycle.Forget(proof)
-			if c.advance(time.Second); n.Lifecycle.Leftovers.Count() > 0 || !slices.Equal(n.keptValues("z"), []string{"second"}) {
-				t.Errorf("at version %d, node %d has %d leftovers, and keeps %v", v, n.loop.Node, n.Lifecycle.Leftovers.Count(), n.keptValues("z"))
-			}
-		}
-		if got, all := c.holderAmong(ours...).valueOf("z"), c.copiesOf("z", ours...); got != "first" || len(all) != 1 {
-			t.Errorf("at version %d, the key has %q, and its copies %v", v, got, all)
-		}
+	}
+	if got, all := c.holderAmong(ours...).valueOf("z"), c.copiesOf("z", ours...); got != "first" || len(all) != 1 {
+		t.Errorf("the key has %q, and its copies %v", got, all)
 	}
 }
 
-// Its descriptor is a true ancestor of the other's, and none of its nodes has met the old disk's witnesses.
-func TestAHistoryThatChangedNoMemberIsKeptWhenTheOtherRemovesIt(t *testing.T) {
-	c, _, theirs := forkApart(t, version.Latest, false)
-	c.expectNoWinner("z", []string{"second"}, theirs...)
-}
-
 func TestAStoppedReplicaTakesNoSnapshotUntilTheRangeHasBeenOverridden(t *testing.T) {
-	for _, v := range []version.Cluster{version.V2, version.V3} {
-		c, ours, theirs := forkApart(t, v, true)
-		joiner := theirs[0]
-		c.reconfigure(c.holderAmong(ours...), ranges.Step{Kind: ranges.AddLearner, Node: joiner.loop.Node})
-		if c.advance(10 * time.Second); joiner.Replicas.Count() > 0 || joiner.Monitor.Status().Forked != 1 {
-			t.Fatalf("at version %d, the node has %d replicas, and %d have stopped", v, joiner.Replicas.Count(), joiner.Monitor.Status().Forked)
-		}
-		c.choose(ours...)
-		c.await("a snapshot", func() bool { return joiner.Replicas.Count() > 0 })
-		if got := c.copiesOf("z", joiner); !slices.Equal(got, []string{"first", "second"}) {
-			t.Errorf("at version %d, the kept and the live values are %v", v, got)
-		}
+	c, ours, theirs := forkApart(t)
+	joiner := theirs[0]
+	c.reconfigure(c.holderAmong(ours...), ranges.Step{Kind: ranges.AddLearner, Node: joiner.loop.Node})
+	if c.advance(10 * time.Second); joiner.Replicas.Count() > 0 || joiner.Monitor.Status().Forked != 1 {
+		t.Fatalf("the node has %d replicas, and %d have stopped", joiner.Replicas.Count(), joiner.Monitor.Status().Forked)
+	}
+	c.choose(ours...)
+	c.await("a snapshot", func() bool { return joiner.Replicas.Count() > 0 })
+	if got := c.copiesOf("z", joiner); !slices.Equal(got, []string{"first", "second"}) {
+		t.Errorf("the kept and the live values are %v", got)
 	}
 }
 
@@ -424,30 +333,5 @@ func TestALearnerThatMeetsAnotherHistorysTombstoneIsReportedAndWorksUnderANewID(
 	c.await("a snapshot", func() bool { return joiner.Replicas.Get(theRange) != nil })
 	if c.advance(time.Second); refused() {
 		t.Error("the new learner counts as refused")
-	}
-}
-
-// A replica also stops for an unacknowledged write that a new recovery epoch lacks. If its node's other
-// snapshots were then doubted, each would stop the replica that it was sent to.
-func TestAStoppedReplicaCastsDoubtOnOtherRangesOnlyWhereDisksAreTrusted(t *testing.T) {
-	for _, trusted := range []bool{false, true} {
-		c, _ := newSite(t, voters(3)...)
-		for _, n := range c.nodes {
-			n.loop.Incarnation, n.loop.TrustDisk = proof.NewIncarnation(uint64(n.loop.Node)<<8, false), trusted
-			c.boot(n, c.image(n))
-		}
-		c.advance(5 * time.Second)
-		holder := c.holderAmong(c.nodes...)
-		holder.Replicas.Split(theRange, []byte("m"), theRange+1, c.must)
-		n := c.other(holder)
-		c.await("the split", func() bool { return n.Replicas.Get(theRange+1) != nil })
-		n.Lifecycle.StopForked(n.Replicas.Get(theRange))
-		c.await("the replica to stop", func() bool { return n.Monitor.Status().Forked == 1 })
-		c.advance(time.Second)
-		n.loop.TrustDisk = false // What counts is how the node ran when the replica stopped.
-		c.boot(n, c.image(n))
-		if got := n.Lifecycle.SendsDoubted(n.Replicas.Get(theRange + 1)); got != trusted {
-			t.Errorf("with trusted disks %t, the other range's snapshots are doubted: %t", trusted, got)
-		}
 	}
 }

@@ -4,14 +4,12 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"strings"
 	"testing"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/loop"
 	"tallybrook.example/leasekeeper/internal/store/rebuild"
@@ -52,12 +50,12 @@ func (n *node) changeLoss(start, end string, lost bool, restored ...string) **ap
 }
 
 // rebuildAlone makes the node the only voter of a range that is rebuilt from its first copy.
-func (c *site) rebuildAlone(n *node, markLost bool) {
-	c.call(c.rebuildingAlone(n, markLost))
+func (c *site) rebuildAlone(n *node) {
+	c.call(c.rebuildingAlone(n))
 	c.await("the lease", n.serving)
 }
 
-func (c *site) rebuildingAlone(n *node, markLost bool) func(context.Context) error {
+func (c *site) rebuildingAlone(n *node) func(context.Context) error {
 	const self = 100
 	return func(ctx context.Context) error {
 		found, err := n.Rebuilder.Inventory(ctx)
@@ -65,11 +63,9 @@ func (c *site) rebuildingAlone(n *node, markLost bool) func(context.Context) err
 			return err
 		}
 		held := found.Copies[0]
-		b := rebuild.Range{Desc: ranges.FromProto(held.Range), Source: held, Term: held.Last.Term + 1<<16, Revision: held.Revision + 1<<32, MarkLost: markLost}
+		b := rebuild.Range{Desc: ranges.FromProto(held.Range), Source: held, Term: held.Last.Term + 1<<16, Revision: held.Revision + 1<<32}
 		b.Desc.Generation, b.Desc.NextReplica = self, self+1
-		if found.StartsEpochs {
-			b.Desc.StartEpoch(ranges.NextRecoveryEpoch(c.Now().Wall.Time(), held.Range.Generation), nil, held.Last.Term, held.Last.Index)
-		}
+		b.Desc.StartEpoch(ranges.NextRecoveryEpoch(c.Now().Wall.Time(), held.Range.Generation), nil, held.Last.Term, held.Last.Index)
 		b.Desc.Replicas = []ranges.Replica{{ID: self, Node: n.loop.Node, Role: api.Role_ROLE_VOTER}}
 		return errors.Join(n.Rebuilder.Prepare(ctx, []rebuild.Range{b}), n.Rebuilder.Rebuild(ctx, n.Rebuilder, b))
 	}
@@ -77,61 +73,35 @@ func (c *site) rebuildingAlone(n *node, markLost bool) func(context.Context) err
 
 const keysLost = "CODE_KEYS_LOST"
 
-func TestKeysThatARecoveryDropsAreLostIfTheVersionAllows(t *testing.T) {
-	const refused = "upgrade finalize"
-	for name, tc := range map[string]struct {
-		gate version.Cluster
-		told bool
-		want string
-	}{
-		"at version 3":                         {gate: version.V3, want: keysLost},
-		"when only other nodes know of that":   {gate: version.V2, told: true, want: keysLost},
-		"before the upgrade from 0.2 is final": {gate: version.V2, want: refused},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c, survivor := newSite(t, voters(3)...)
-			for _, key := range []string{"a", "c", "z"} {
-				c.result(survivor.write(key, "kept"))
-			}
-			c.halt(c.around(survivor)...)
-			c.advance(15 * time.Second)
-			c.must(survivor.loop.Engine.NoteLost(api.Space_SPACE_USER, lostFromBToY))
-			survivor.loop.Version = version.NewGate(tc.gate)
-			if tc.want == refused {
-				c.call(func(ctx context.Context) error {
-					if err := c.rebuildingAlone(survivor, tc.told)(ctx); err == nil || !strings.Contains(err.Error(), refused) {
-						t.Errorf("the rebuild ended with %v", err)
-					}
-					return nil
-				})
-				return
-			}
-			c.rebuildAlone(survivor, tc.told)
-			want := map[string]string{"a": "kept", "aa": "absent", "c": tc.want, "x": tc.want, "z": "kept"}
-			survivor.expectReads(want)
-
-			c.boot(survivor, c.image(survivor))
-			c.await("the lease after a crash", survivor.serving)
-			survivor.expectReads(want)
-		})
+func TestKeysThatARecoveryDropsAreLost(t *testing.T) {
+	c, survivor := newSite(t, voters(3)...)
+	for _, key := range []string{"a", "c", "z"} {
+		c.result(survivor.write(key, "kept"))
 	}
+	c.halt(c.around(survivor)...)
+	c.advance(15 * time.Second)
+	c.must(survivor.loop.Engine.NoteLost(api.Space_SPACE_USER, lostFromBToY))
+	c.rebuildAlone(survivor)
+	want := map[string]string{"a": "kept", "aa": "absent", "c": keysLost, "x": keysLost, "z": "kept"}
+	survivor.expectReads(want)
+
+	c.boot(survivor, c.image(survivor))
+	c.await("the lease after a crash", survivor.serving)
+	survivor.expectReads(want)
 }
 
 func TestRestoredKeysBringTheBoundOfTheirRequestIDs(t *testing.T) {
 	const applies, tooOld = "absent", "CODE_ID_TOO_OLD"
 	for name, tc := range map[string]struct {
-		gate          version.Cluster
 		bound, id     time.Duration
 		refill, write string
 	}{
-		"an ID that was dated ahead":         {version.V4, 5 * time.Minute, 4 * time.Minute, applies, tooOld},
-		"a new ID":                           {version.V4, -time.Second, 0, applies, applies},
-		"a bound from a wrong clock":         {version.V4, time.Hour, time.Second, applies, applies},
-		"a recent backup, before finalizing": {version.V3, 5 * time.Minute, 4 * time.Minute, "CODE_INVALID", keysLost},
-		"an old backup, before finalizing":   {version.V3, -11 * time.Minute, 0, applies, applies},
+		"an ID that was dated ahead": {5 * time.Minute, 4 * time.Minute, applies, tooOld},
+		"a new ID":                   {-time.Second, 0, applies, applies},
+		"a bound from a wrong clock": {time.Hour, time.Second, applies, applies},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, holder := newClusterAt(t, tc.gate, replica.State{Applied: replica.Origin, Importing: true}, func(*node) {}, voters(3)...)
+			c, holder := newClusterFrom(t, replica.State{Applied: replica.Origin, Importing: true}, func(*node) {}, voters(3)...)
 			c.result(holder.changeLoss("b", "y", true))
 			id := &api.RequestID{UnixMilli: c.now.Wall.Add(tc.id).UnixMilli(), Nonce: make([]byte, 16)}
 			refill := &api.Import{Loss: &api.LossChange{Start: []byte("c"), End: []byte("d"), IdsBeforeUnixNanos: int64(c.now.Wall.Add(tc.bound))}}

@@ -38,7 +38,7 @@ func TestOldFilesHaveTheWritesToHalvesThatWereNeverFlushed(t *testing.T) {
 	c.must(files.Use(t.Context(), clock.System{}, func(old *rebuild.Service) error {
 		found, err := old.Inventory(t.Context())
 		for _, held := range found.Copies {
-			c.must(keeper.Rebuilder.KeepCopy(t.Context(), old, held, lifecycle.OfAnOlderEpoch))
+			c.must(keeper.Rebuilder.KeepCopy(t.Context(), old, held))
 		}
 		return err
 	}))

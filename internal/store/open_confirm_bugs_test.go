@@ -11,7 +11,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/store/lifecycle"
 	"tallybrook.example/leasekeeper/internal/store/loop"
@@ -69,7 +68,7 @@ func TestTheOriginalsOfMovedNodesAreNoMajority(t *testing.T) {
 // confirmBehind confirms a range of three, whose second node has rebooted and whose third is down. The one at index knower has
 // heard of an epoch that is ahead of the clock. It returns an error unless the range's new epoch passes that.
 func confirmBehind(t *testing.T, knower int) error {
-	c, down := newSiteIn(t, api.Space_SPACE_USER, version.Latest, false)
+	c, down := newSiteIn(t, api.Space_SPACE_USER)
 	steady, rebooted := c.around(down)[0], c.around(down)[1]
 	c.halt(down)
 	rebooted.loop.Incarnation = proof.NewIncarnation(1<<20, false)

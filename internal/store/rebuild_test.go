@@ -16,12 +16,10 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store/checkpoint"
 	"tallybrook.example/leasekeeper/internal/store/lifecycle"
 	"tallybrook.example/leasekeeper/internal/store/loop"
-	"tallybrook.example/leasekeeper/internal/store/peer"
 	"tallybrook.example/leasekeeper/internal/store/rebuild"
 )
 
@@ -58,7 +56,7 @@ func newSite(t *testing.T, roles ...api.Role) (*site, *node) {
 func (c *site) image(n *node) vfs.FS {
 	c.must(n.loop.Engine.Flush())
 	image := vfs.NewMem()
-	for _, dir := range []string{"log", "state", lifecycle.ConflictsName, lifecycle.UntracedName} {
+	for _, dir := range []string{"log", "state", lifecycle.ConflictsName} {
 		_, err := vfs.Clone(n.loop.FS, image, dir, dir)
 		c.must(err)
 	}
@@ -141,10 +139,6 @@ func (n *node) valuesIn(paths []string, key string) (values []string) {
 	for _, path := range paths {
 		data, err := disk.ReadFile(n.loop.FS, path)
 		n.cluster.must(err)
-		if strings.HasSuffix(path, lifecycle.TailsSuffix) {
-			values = append(values, n.tailValues(data, key)...)
-			continue
-		}
 		_, err = state.ReadSnapshot(bytes.NewReader(data), func(kv *api.KeyValue) error {
 			if string(kv.Key) == key {
 				values = append(values, string(kv.Value))
@@ -164,7 +158,6 @@ func TestAWriteThatAnotherHistoryLacksIsKept(t *testing.T) {
 		after func(c *site, holder *node)
 	}{
 		{name: "its log shows the write to be committed", after: func(c *site, holder *node) { c.result(holder.write("later", "")) }},
-		{name: "it ends with the write, whose commit a crash hides"},
 		{name: "it has split the range", after: func(c *site, holder *node) {
 			c.call(func(context.Context) error {
 				done := make(chan error, 1)
@@ -175,7 +168,7 @@ func TestAWriteThatAnotherHistoryLacksIsKept(t *testing.T) {
 		}},
 	} {
 		t.Run(tc.name, func(t *testing.T) {
-			c, holder := newTrustingSite(t, version.Latest, voters(3)...)
+			c, holder := newSite(t, voters(3)...)
 			c.result(holder.write("balance", "100"))
 			c.advance(time.Second)
 			absent, forgetful := c.around(holder)[0], c.around(holder)[1]
@@ -183,9 +176,7 @@ func TestAWriteThatAnotherHistoryLacksIsKept(t *testing.T) {
 			missed, rolledBack, unflushed := c.image(absent), c.image(forgetful), c.image(holder)
 			c.advance(time.Second)
 			c.result(holder.write("balance", "1000"))
-			if tc.after != nil {
-				tc.after(c, holder)
-			}
+			tc.after(c, holder)
 			// The crash takes the holder's engine back to its last flush.
 			c.must(unflushed.RemoveAll("log"))
 			_, err := vfs.Clone(holder.loop.FS, unflushed, "log", "log")
@@ -199,7 +190,6 @@ func TestAWriteThatAnotherHistoryLacksIsKept(t *testing.T) {
 			// The forgetful node is found out, and takes no further part.
 			c.halt(forgetful)
 			c.boot(holder, unflushed)
-			holder.Lifecycle.Doubt(forgetful.loop.Node)
 			c.advance(15 * time.Second)
 			c.expectNoWinner("balance", []string{"1000", "150"}, holder, absent)
 		})
@@ -214,7 +204,7 @@ func TestTwoHistoriesInOneTermAreToldApart(t *testing.T) {
 }
 
 func forkInOneTerm(t *testing.T, leaderLasts bool) {
-	c, first := newTrustingSite(t, version.Latest, voters(3)...)
+	c, first := newSite(t, voters(3)...)
 	c.advance(time.Second)
 	absent, forgetful := c.around(first)[0], c.around(first)[1]
 	c.halt(absent)
@@ -284,8 +274,6 @@ func TestSparesStandInForTheKeysThatACopyHasLost(t *testing.T) {
 			}
 			c.halt(c.around(survivor)...)
 			c.advance(15 * time.Second)
-			// Only system ranges have spares. Like them, a user range at this version marks no key as lost.
-			survivor.loop.Version = version.NewGate(version.V2)
 			c.call(func(ctx context.Context) error {
 				err := survivor.loop.Engine.NoteLost(api.Space_SPACE_USER, tc.lost)
 				found, listErr := survivor.Rebuilder.Inventory(ctx)
@@ -362,7 +350,7 @@ func TestARangeIsRebuiltWithWhatItsSurvivorHasOnlyLogged(t *testing.T) {
 	c.call(func(ctx context.Context) error { return survivor.Rebuilder.Prepare(ctx, all) })
 	for _, b := range all {
 		c.boot(survivor, c.image(survivor))
-		c.advance(2 * peer.WitnessWait)
+		c.advance(2 * time.Second)
 		c.call(func(ctx context.Context) error { return survivor.Rebuilder.Rebuild(ctx, survivor.Rebuilder, b) })
 	}
 	c.await("both leases", func() bool { return len(survivor.Replicas.Leases()) == 2 })
@@ -453,27 +441,5 @@ func TestAFollowerThatNeedsADamagedEntryGetsASnapshot(t *testing.T) {
 	c.advance(step)
 	if c.boot(holder, c.image(holder)); holder.loop.Log.Skipped() == 0 {
 		t.Error("no write was skipped")
-	}
-}
-
-func TestADoubtedSourceIsKeptIfARangeIsRebuiltFromPartOfIt(t *testing.T) {
-	for end, want := range map[string][]string{"m": {"acknowledged"}, "": nil} {
-		c, survivor := newTrustingSite(t, version.Latest, voters(3)...)
-		c.result(survivor.write("z", "acknowledged"))
-		c.halt(c.around(survivor)...)
-		survivor.Lifecycle.Doubt(c.other(survivor).loop.Node)
-		c.advance(15 * time.Second)
-		c.call(func(ctx context.Context) error {
-			found, err := survivor.Rebuilder.Inventory(ctx)
-			if err != nil {
-				return err
-			}
-			b := rebuild.Range{Desc: ranges.FromProto(found.Copies[0].Range), Source: found.Copies[0]}
-			b.Desc.Generation, b.Desc.Span.End = 100, []byte(end)
-			return survivor.Rebuilder.Prepare(ctx, []rebuild.Range{b})
-		})
-		if kept := survivor.keptValues("z"); !slices.Equal(kept, want) {
-			t.Errorf("with a range that ends at %q, the kept histories have %v", end, kept)
-		}
 	}
 }

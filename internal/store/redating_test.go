@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
@@ -35,7 +34,7 @@ func TestACopyIsDatedByItsLastRenewal(t *testing.T) {
 
 func TestALeaseThatSlowDisksHaveLengthenedIsStillDatedByItsLastRenewal(t *testing.T) {
 	const length = 8 * time.Second
-	c, holder := newSiteIn(t, api.Space_SPACE_SYSTEM, version.Latest, false)
+	c, holder := newSiteIn(t, api.Space_SPACE_SYSTEM)
 	r := holder.Replicas.Get(theRange)
 	r.Propose(&replica.Command{Kind: replica.Renew, Period: lease.Period{Expires: c.now.Wall.Add(length), Length: length}}, consensus.Urgent, replicas.Proposal{})
 	for range 4 {

@@ -7,9 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/health"
-	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
@@ -20,8 +18,8 @@ const (
 )
 
 // housed returns a holder, and its peers on the given machines.
-func housed(t *testing.T, at version.Cluster, machines ...clock.Machine) (*cluster, *node, []*node) {
-	c, holder := newClusterAt(t, at, replica.State{Applied: replica.Origin}, func(*node) {}, voters(len(machines)+1)...)
+func housed(t *testing.T, machines ...clock.Machine) (*cluster, *node, []*node) {
+	c, holder := newCluster(t, voters(len(machines)+1)...)
 	var peers []*node
 	for _, n := range c.nodes {
 		n.loop.Machine = holdersMachine
@@ -41,21 +39,18 @@ func TestAStampFromTheHoldersMachineCountsOnlyIfAMajorityIsThere(t *testing.T) {
 	const here, there, age = holdersMachine, otherMachine, time.Second
 	for _, tc := range []struct {
 		name   string
-		at     version.Cluster
 		peers  []clock.Machine
 		caller clock.Machine
 		held   bool
 	}{
-		{"the caller is elsewhere", version.V3, []clock.Machine{there, there, there, there}, there, false},
-		{"the caller is beside the holder", version.V3, []clock.Machine{there, there, there, there}, here, true},
-		{"so is a minority", version.V3, []clock.Machine{here, there, there, there}, here, true},
-		{"so is a majority", version.V3, []clock.Machine{here, here, there, there}, here, false},
-		{"the caller does not say", version.V3, []clock.Machine{there, there, there, there}, unnamed, true},
-		{"it does not say, and all nodes share a machine", version.V3, []clock.Machine{here, here, here, here}, unnamed, false},
-		{"it does not say during an upgrade", version.V2, []clock.Machine{there, there, there, there}, unnamed, false},
-		{"the peers do not say", version.V2, []clock.Machine{unnamed, unnamed, unnamed, unnamed}, here, false},
+		{"the caller is elsewhere", []clock.Machine{there, there, there, there}, there, false},
+		{"the caller is beside the holder", []clock.Machine{there, there, there, there}, here, true},
+		{"so is a minority", []clock.Machine{here, there, there, there}, here, true},
+		{"so is a majority", []clock.Machine{here, here, there, there}, here, false},
+		{"the caller does not say", []clock.Machine{there, there, there, there}, unnamed, true},
+		{"it does not say, and all nodes share a machine", []clock.Machine{here, here, here, here}, unnamed, false},
 	} {
-		c, holder, _ := housed(t, tc.at, tc.peers...)
+		c, holder, _ := housed(t, tc.peers...)
 		stamp := &api.Stamp{Sample: holder.Server.SampleClock(), ElapsedNanos: int64(age), Machine: uint64(tc.caller)}
 		c.advance(age)
 		holder.muted = true
@@ -75,7 +70,7 @@ func TestAStampFromTheHoldersMachineCountsOnlyIfAMajorityIsThere(t *testing.T) {
 // A machine that has just thawed sees this: its own nodes answer, no other does, and its clocks
 // say that every promise still runs.
 func TestAClockPeerOnTheHoldersMachineClearsNoRead(t *testing.T) {
-	c, holder, peers := housed(t, version.V3, holdersMachine, otherMachine, otherMachine, otherMachine)
+	c, holder, peers := housed(t, holdersMachine, otherMachine, otherMachine, otherMachine)
 	neighbour := peers[0]
 	c.overhear = func(_, to ranges.NodeID, frame []byte) {
 		if frame[0] == peer.TimeRequestFrame && to == neighbour.loop.Node {

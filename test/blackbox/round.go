@@ -198,7 +198,7 @@ func (t *trial) revive() {
 }
 
 // confirmIfAsked follows a reboot beside two dead nodes, where the limits hold only if an operator
-// runs the command that status gives. With LEASEKEEPER_TRUST_DISK=true it gives none.
+// runs the command that status gives.
 func (t *trial) confirmIfAsked() {
 	var status struct{ Waiting struct{ Command string } }
 	asked := await(t.ctx, 2*time.Second, func() bool {

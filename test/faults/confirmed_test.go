@@ -11,7 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 )
 
-// These tests move and restore directories with the default settings, in which no disk is trusted.
+// These tests move and restore directories with the default settings.
 
 // confirmCopies gives the operator's word for copies that wait for it, and returns once they are ready.
 func (c estate) confirmCopies(t *testing.T, originals []lab.Node, copies []*lab.Outsider) {

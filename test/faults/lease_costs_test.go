@@ -38,15 +38,6 @@ func TestANodeThatRestartsBesideTwoPausedOnesCompletesAMajorityInTime(t *testing
 	check(t, drill.Failure{Recovery: lab.Recovery{System: recovery.System, User: recovery.User}}.Err())
 }
 
-// The two that are paused still run release 0.2.
-func TestANodeThatRestartsBesideTwoPausedOnesIsInTimeDuringAnUpgrade(t *testing.T) {
-	t.Parallel()
-	recovery := newClusterWith(t, lab.Options{Nodes: 5, Ranges: 3, Programs: running(buildPrevious(t), 1, 4)}).restartBesideTwoPaused(t)
-	known.Failure(t, "restart-beside-silent-peers", drill.Failure{Recovery: lab.Recovery{System: recovery.System}}.Err())
-	// The system ranges too must keep the limit of the others.
-	check(t, drill.Failure{Recovery: lab.Recovery{User: max(recovery.System, recovery.User)}}.Err())
-}
-
 func (c cluster) restartBesideTwoPaused(t *testing.T) lab.Recovery {
 	before := must(c.Census(c.ctx))(t)
 	check(t, c.Inject(c.ctx, lab.Fault{Kind: lab.Pause, Nodes: []lab.NodeID{1, 4}}))

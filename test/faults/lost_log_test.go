@@ -105,28 +105,22 @@ func TestDamageInThreeLogsCostsNoNodeItsID(t *testing.T) {
 	}
 }
 
-// A rollback of the block device leaves no trace, so three nodes go on without the raise. The
-// disk goes back to before the first three took over, so many ranges use one term twice.
-func TestAForkedClusterServesAgainAfterARecoveryAndKeepsBothHistories(t *testing.T) {
+// The disk goes back to before the first three took over, and an operator vouches for it. Every range has writes on both sides.
+func TestAWronglyConfirmedClusterServesAgainAndKeepsBothHistories(t *testing.T) {
 	t.Parallel()
-	c := newTrustingEstate(t, 5, identityRanges)
+	c := newEstate(t, 5, identityRanges)
 	c.raiseOnThree(t, func() {
 		check(t, c.CopyDisk(c.ctx, 3))
 		c.letFollowersHear(t) // So that the other two have seen it get further than its copy.
 	})
 	check(t, c.RollBackDisk(c.ctx, 3))
 	c.startAll(t, 3, 4, 5)
+	must(c.runCLI(c.expectWait(t, 3)...))(t)
 	c.awaitValue(t, raisedKey, "100")
 	must(c.runCLI("put", raisedKey, "150"))(t)
 	written := c.writeEverywhere(t, "forked")
 
 	c.startAll(t, 1, 2)
-	c.within(t, time.Minute, func(context.Context) error {
-		if out, err := c.runCLI("recover"); err != nil || !strings.Contains(out, "other history") && !strings.Contains(out, "two histories") {
-			return fmt.Errorf("the plan shows no fork: %s", out)
-		}
-		return nil
-	})
 	c.settleForks(t)
 	c.expectRefused(t, "conflict", "status", "--check")
 	var kept string

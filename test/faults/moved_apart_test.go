@@ -13,17 +13,17 @@ import (
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 )
 
-// A disk that has gone back is trusted. Each history then replaces the other's two nodes with spares,
+// A machine goes back with its memory. Each history then replaces the other's two nodes with spares,
 // and splits the balance's range at a key of its own, so that both keep a majority of every range.
 func TestARecoveryEndsHistoriesThatHaveMovedApart(t *testing.T) {
 	t.Parallel()
-	c := newTrustingEstate(t, 5, 3)
+	c := newEstate(t, 5, 3)
 	// The spares get their IDs before the histories part, or both would give out the same ones.
 	spares, ids := map[lab.NodeID]lab.OutsiderOptions{}, map[lab.NodeID]string{}
 	for _, id := range []lab.NodeID{1, 2, 4, 5} {
 		spares[id] = lab.OutsiderOptions{
 			Dir: filepath.Join(c.Dir(), fmt.Sprint("in-place-of-", id)), Port: must(lab.FreePort(t.Context(), 1))(t),
-			Region: c.Nodes[id-1].Region, Flags: []string{"--trust-disk"},
+			Region: c.Nodes[id-1].Region,
 		}
 		spare := c.startOutsider(t, spares[id])
 		c.awaitReady(t, spare)
@@ -54,12 +54,12 @@ func TestARecoveryEndsHistoriesThatHaveMovedApart(t *testing.T) {
 	must(c.runCLI("put", raisedKey, "100"))(t)
 	c.letFollowersHear(t)
 	c.killAll(t, 4, 5)
-	check(t, c.CopyDisk(c.ctx, 3))
+	rollBack := c.snapshotWithMemory(t)
 	for _, spare := range goOnWithout("east/{00000005}", "1000", 4, 5) {
 		check(t, spare.Stop())
 	}
 	c.killAll(t, 1, 2, 3)
-	check(t, c.RollBackDisk(c.ctx, 3))
+	rollBack()
 	c.startAll(t, 3, 4, 5)
 	c.awaitValue(t, raisedKey, "100")
 	goOnWithout("east/{00000009}", "150", 1, 2)

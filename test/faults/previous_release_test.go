@@ -20,10 +20,10 @@ import (
 	"tallybrook.example/leasekeeper/internal/testkit/workload"
 )
 
-// previousCommit is release 0.2, and thirdCommit is release 0.3.
-const previousCommit, thirdCommit = "9cf46bd", "78a21007"
+// previousCommit is release 0.4.
+const previousCommit = "1a558e35"
 
-var previousBinary = flag.String("previous", "", "the absolute `path` of release 0.2's program (default one built from the repository's history)")
+var previousBinary = flag.String("previous", "", "the absolute `path` of release 0.4's program (default one built from the repository's history)")
 
 // buildPrevious returns the path of the previous release's program, which lasts for the test.
 func buildPrevious(t *testing.T) string {
@@ -130,17 +130,9 @@ func (u upgrading) finalize(t *testing.T) {
 		return err
 	})
 	status, _ := u.upgrade(t, "status")
-	if !status.Final || status.CanGoBack || status.Version != 4 {
+	if !status.Final || status.CanGoBack || status.Version != 5 {
 		t.Fatalf("after finalizing, the status is %+v", status)
 	}
-}
-
-// previousVersion returns the latest cluster version of the earlier program. Release 0.2 prints only its build.
-func (u upgrading) previousVersion(t *testing.T) string {
-	if strings.Contains(string(must(exec.CommandContext(u.ctx, u.previous, "version").Output())(t)), "0.3") {
-		return "3"
-	}
-	return "2"
 }
 
 // checkShutOut requires that the previous release refuses a dead node's directory, and leaves it as it is.
@@ -151,7 +143,7 @@ func (u upgrading) checkShutOut(t *testing.T, id lab.NodeID) {
 	ctx, cancel := context.WithTimeout(u.ctx, settleTimeout)
 	defer cancel()
 	out, err := exec.CommandContext(ctx, u.previous, "start", "--dir", n.Dir, "--addr", n.Addr, "--http", n.HTTP, "--region", n.Region).CombinedOutput()
-	if err == nil || !strings.Contains(string(out), "has format 4, and this version reads formats 1 to "+u.previousVersion(t)) {
+	if err == nil || !strings.Contains(string(out), "has format 5, and this version reads formats 1 to 4") {
 		t.Errorf("the earlier release on the directory of node %d gave %v:\n%s", id, err, out)
 	}
 	if fingerprint(t, n.Dir) != before {

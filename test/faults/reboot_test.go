@@ -5,20 +5,27 @@ package faults
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 )
 
-// newTrustingEstate starts every node with --trust-disk, so that a rolled-back disk can fork the cluster.
-//
-//nolint:unparam // It takes what newEstate does.
-func newTrustingEstate(t *testing.T, nodes, ranges int) estate {
-	return estate{newClusterWith(t, lab.Options{Nodes: nodes, Ranges: ranges, StartFlags: []string{"--trust-disk"}})}
+// snapshotWithMemory copies machine 3's disk, and returns what puts it back together with the reboot marker,
+// as a snapshot of the whole machine would. Nothing then shows that the node has gone back, so it can fork the cluster.
+func (c estate) snapshotWithMemory(t *testing.T) (rollBack func()) {
+	memory, saved := c.Nodes[2].RuntimeDir(), filepath.Join(t.TempDir(), "memory")
+	check(t, errors.Join(exec.CommandContext(c.ctx, "cp", "-Rp", memory, saved).Run(), c.CopyDisk(c.ctx, 3)))
+	return func() {
+		check(t, errors.Join(c.RollBackDisk(c.ctx, 3), os.RemoveAll(memory), exec.CommandContext(c.ctx, "cp", "-Rp", saved, memory).Run()))
+	}
 }
 
 func (c estate) cutPower(t *testing.T, ids ...lab.NodeID) {
@@ -137,7 +144,7 @@ func (c estate) confirmAnOldDisk(t *testing.T) {
 // The machine stays up, so its marker shows by itself that the disk has gone back.
 func TestADiskThatIsRolledBackWithNoRebootIsNoticedWithNoWitness(t *testing.T) {
 	t.Parallel()
-	c := newTrustingEstate(t, 5, 3)
+	c := newEstate(t, 5, 3)
 	c.raiseAfterCopy(t)
 	c.killAll(t, 1, 2, 3)
 	memory := c.Nodes[2].RuntimeDir()
@@ -222,13 +229,18 @@ func TestARebootBesideTwoDeadNodesWaitsUntilItIsConfirmed(t *testing.T) {
 	expectNothingSetAside(t, c.Nodes...)
 }
 
-func TestARebootBesideTwoDeadNodesServesWithTrustDisk(t *testing.T) {
+func TestARebootBesideTwoDeadNodesServesAfterAMinuteWithTrustDisk(t *testing.T) {
 	t.Parallel()
-	c := newTrustingEstate(t, 5, 3)
+	c := estate{newClusterWith(t, lab.Options{Nodes: 5, Ranges: 3, StartFlags: []string{"--trust-disk"}})}
 	c.raiseOnThree(t, func() {})
 	c.cutPower(t, 1, 2, 3)
+	began := time.Now()
 	c.startAll(t, 1, 2, 3)
+	c.hold(t, 50*time.Second-time.Since(began))
+	c.expectNoAnswer(t)
 	c.awaitValue(t, raisedKey, "1000")
+	c.startAll(t, 4, 5)
+	c.awaitRaiseEverywhere(t)
 }
 
 func TestAfterABlackoutRangesWaitForTheLastMachine(t *testing.T) {

@@ -45,67 +45,6 @@ func TestAWitnessThatIsStillOpeningItsDirectoryStopsARolledBackDisk(t *testing.T
 	c.awaitCheck(t)
 }
 
-// No survivor knows that the raise was committed, so only the word that node 3 has voted keeps it.
-func TestWordOfARollbackOutlastsARestart(t *testing.T) {
-	t.Parallel()
-	const told = "took part after it had lost writes"
-	// Each returns the machine that stays down.
-	for name, restart := range map[string]func(*testing.T, estate) lab.NodeID{
-		"of the old node": func(t *testing.T, c estate) lab.NodeID {
-			c.killAll(t, 1, 3)
-			c.startAll(t, 3)
-			c.startAll(t, 2)
-			c.awaitOutput(t, c.Nodes[1], told)
-			return 1
-		},
-		"of the node that was told": func(t *testing.T, c estate) lab.NodeID {
-			c.awaitOutput(t, c.Nodes[0], told)
-			c.letFollowersHear(t)
-			c.killAll(t, 1, 3)
-			c.startAll(t, 1)
-			return 2
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			c := newTrustingEstate(t, 5, 3)
-			c.forkAfterTheRaise(t)
-			c.killAll(t, 4, 5)
-			c.startAll(t, 1)
-			c.awaitOutput(t, c.Nodes[2], "can no longer be the node")
-
-			dead := restart(t, c)
-			c.startAll(t, 4, 5)
-			c.awaitBothBalances(t, dead)
-		})
-	}
-}
-
-func TestASurvivorTellsOfARollbackWhoseNodeHasGone(t *testing.T) {
-	t.Parallel()
-	c := newTrustingEstate(t, 5, 3)
-	c.forkAfterTheRaise(t)
-	c.killAll(t, 3)
-	c.startAll(t, 1, 2)
-	c.awaitBothBalances(t)
-}
-
-// forkAfterTheRaise leaves machines 3, 4 and 5 running on a balance of 150, where 1 and 2 have logged 1000.
-func (c estate) forkAfterTheRaise(t *testing.T) {
-	must(c.runCLI("put", raisedKey, "100"))(t)
-	c.letFollowersHear(t)
-	c.killAll(t, 4, 5)
-	c.writeEverywhere(t, firstHistory)
-	check(t, c.CopyDisk(c.ctx, 3))
-	c.letFollowersHear(t)
-	must(c.runCLI("put", raisedKey, "1000"))(t)
-	c.killAll(t, 1, 2, 3)
-	check(t, c.RollBackDisk(c.ctx, 3))
-	c.startAll(t, 3, 4, 5)
-	c.awaitValue(t, raisedKey, "100")
-	must(c.runCLI("put", "--timeout", "30s", raisedKey, "150"))(t)
-}
-
 // awaitBothBalances has an operator settle the fork, after which one balance must be served and the other kept.
 // Machine 3 has had an old disk, and the dead ones will not return.
 func (c estate) awaitBothBalances(t *testing.T, dead ...lab.NodeID) {

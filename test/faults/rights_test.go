@@ -6,7 +6,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -39,31 +38,6 @@ func (c cluster) newClientCerts(t *testing.T, name string, rights ...string) str
 	dir := t.TempDir()
 	must(c.as(dir, append([]string{"cert", "create-client", "--ca", c.Certs, "--name", name}, rights...)...))(t)
 	return dir
-}
-
-func TestThePreviousReleaseNeverTakesARestrictedCertificateForAnUnrestrictedOne(t *testing.T) {
-	t.Parallel()
-	previous := buildPrevious(t)
-	c := newClusterWith(t, lab.Options{Nodes: 5, Ranges: 3, TLS: true, Programs: running(previous, 1, 2)})
-	old, current := c.Nodes[0].Addr, c.Nodes[4].Addr
-
-	issued := t.TempDir()
-	check(t, exec.CommandContext(c.ctx, previous, "cert", "create-client", "--ca", c.Certs, "--certs", issued).Run())
-	for _, addr := range []string{old, current} {
-		c.says(t, true, "", issued, "put", "--addr", addr, "west/k", "kept")
-	}
-
-	restricted := c.newClientCerts(t, "reports", "--write", "east/")
-	c.says(t, false, "cannot use", restricted, "put", "--addr", old, "west/k", "lost")
-	c.says(t, false, `lacks the write right to the key "west/k"`, restricted, "put", "--addr", current, "west/k", "lost")
-	c.says(t, true, "kept", issued, "get", "west/k")
-	// The east's leases are on the old nodes, so this goes through a new one.
-	c.says(t, true, "", restricted, "put", "--addr", current, "east/k", "mine")
-
-	if out, err := exec.CommandContext(c.ctx, previous, "cert", "renew", "--ca", c.Certs, "--certs", restricted).CombinedOutput(); err == nil {
-		t.Errorf("the previous release renewed the certificate, and so dropped its rights:\n%s", out)
-	}
-	c.says(t, false, "upgrade finalize", c.Certs, "cert", "revoke", "--addr", current, filepath.Join(issued, "client.crt"))
 }
 
 func TestARevocationOutlastsACrashAndARestore(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/testkit/verify"
 )
 
-// These run the real program of release 0.2 beside the present one. They fail when a change
+// These run the real program of release 0.4 beside the present one. They fail when a change
 // stores or sends something new before the upgrade is final.
 func TestUpgradeFromThePreviousRelease(t *testing.T) {
 	t.Parallel()
@@ -54,13 +54,10 @@ func rollAndFinalize(t *testing.T, previous string) {
 	timed("rolling forward", func() {
 		u.roll(t, present, 1, 2, 3, 4, 5)
 		status, code := u.upgrade(t, "finalize")
-		if code != 3 || !status.CanGoBack || len(status.Blockers) != 1 || !strings.Contains(status.Blockers[0], "runs release 0.2") {
+		if code != 3 || !status.CanGoBack || len(status.Blockers) != 1 || !strings.Contains(status.Blockers[0], "runs release 0.4") {
 			t.Fatalf("with one node left to upgrade, finalizing exits with %d and reports %+v", code, status)
 		}
 		u.roll(t, present, 6)
-		if out, err := u.runCLI("feed", ""); err == nil || !strings.Contains(out, "upgrade finalize") {
-			t.Errorf("before the upgrade was final, a feed gave %v: %s", err, out)
-		}
 		// The previous release must be able to read whatever these leave behind.
 		must(u.runCLI("range", "split", "east/{00000001}"))(t)
 		must(u.runCLI("backup", filepath.Join(t.TempDir(), "backup")))(t)
@@ -94,10 +91,7 @@ func rollAndFinalize(t *testing.T, previous string) {
 //
 //lanes:wide
 func TestAClusterOfTwoReleasesKeepsItsPromises(t *testing.T) {
-	verifyBeside(t, buildPrevious(t))
-}
-
-func verifyBeside(t *testing.T, previous string) {
+	previous := buildPrevious(t)
 	result := must(verify.Run(suite, verify.Options{
 		Duration: 45 * time.Second, Seed: uint64(rand.Uint32()), Nodes: nodes, Ranges: 300, RTT: rtt, Rate: min(*rate, 2000),
 		Faults: strings.Fields("kill restart stop pause isolate stall-disk power-loss empty-disk old-disk backup split-crash kill-all split transfer move"),
@@ -111,7 +105,7 @@ func verifyBeside(t *testing.T, previous string) {
 func goBackAfterACrash(t *testing.T, previous string) {
 	// A node of the present release runs init, and must leave room for the one that is not.
 	u := newUpgrading(t, previous, 30, 6)
-	if status, _ := u.upgrade(t, "status"); status.Version != 2 || !status.CanGoBack {
+	if status, _ := u.upgrade(t, "status"); status.Version != 4 || !status.CanGoBack {
 		t.Fatalf("a cluster that was formed from both releases reports %+v", status)
 	}
 	traffic := u.startTraffic(t, "200")
@@ -131,7 +125,7 @@ func identityHas(n lab.Node, text string) bool {
 }
 
 // The text that an identity file has after the second step of finalizing, and after the last.
-const floorRaised, versionKnown = `"floor": 4`, `"active": 4`
+const floorRaised, versionKnown = `"floor": 5`, `"active": 5`
 
 // crashFinalizing kills every node as soon as any node's identity has the text.
 func (u upgrading) crashFinalizing(t *testing.T, text string) {
@@ -176,8 +170,8 @@ func crashWhileFloorsAreRaised(t *testing.T, previous string) {
 	}
 	check(t, u.Start(u.ctx, 6))
 	u.awaitRefusal(t, u.Nodes[5])
-	if status, code := u.upgrade(t, "finalize"); code != 3 || status.Version != 2 || status.CanGoBack {
-		t.Fatalf("with a node of release 0.2, finalizing exits with %d and reports %+v", code, status)
+	if status, code := u.upgrade(t, "finalize"); code != 3 || status.Version != 4 || status.CanGoBack {
+		t.Fatalf("with a node of release 0.4, finalizing exits with %d and reports %+v", code, status)
 	}
 
 	u.roll(t, present, 6)
@@ -189,7 +183,7 @@ func crashWhileFloorsAreRaised(t *testing.T, previous string) {
 func (u upgrading) awaitRefusal(t *testing.T, n lab.Node) {
 	t.Helper()
 	u.within(t, settleTimeout, func(context.Context) error {
-		if !strings.Contains(must(n.Output())(t), "speaks wire versions 4 to 4, and the caller 2 to 2") {
+		if !strings.Contains(must(n.Output())(t), "speaks wire versions 5 to 5, and the caller 4 to 4") {
 			return fmt.Errorf("the node at %s has not been refused", n.Addr)
 		}
 		return nil
@@ -247,7 +241,7 @@ func missFinalizing(t *testing.T, previous string) {
 	check(t, errors.Join(u.RestoreDisk(u.ctx, 1), u.Start(u.ctx, 1)))
 	u.hold(t, 3*time.Second)
 	if status, _ := u.upgrade(t, "status"); len(status.Nodes) != 6 || status.Nodes[0].ID != 1 || status.Nodes[0].Program != "" {
-		t.Fatalf("the cluster has let release 0.2 in: %+v", status)
+		t.Fatalf("the cluster has let release 0.4 in: %+v", status)
 	}
 
 	t.Log("on the present release, the new node and the old copy learn the version")

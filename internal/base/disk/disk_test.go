@@ -46,7 +46,7 @@ func TestReadFileReportsAMissingFile(t *testing.T) {
 
 func TestObserveCountsEverySync(t *testing.T) {
 	syncs := 0
-	fs := Observe(vfs.NewMem(), func() { syncs++ }, func() {})
+	fs := Observe(vfs.NewMem(), func() { syncs++ })
 	const category = vfs.WriteCategoryUnspecified
 	for i, open := range []func() (vfs.File, error){
 		func() (vfs.File, error) { return fs.Create("a", category) },

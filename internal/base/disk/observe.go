@@ -3,20 +3,20 @@ package disk
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 // Observe returns a view of fs that calls onSync at the start of every Sync,
-// SyncData and SyncTo of a file or directory, and onRead at the start of every read.
-// Both run on the caller's goroutine.
-func Observe(fs vfs.FS, onSync, onRead func()) vfs.FS { return &observedFS{fs, onSync, onRead} }
+// SyncData and SyncTo of a file or directory.
+// It runs on the caller's goroutine.
+func Observe(fs vfs.FS, onSync func()) vfs.FS { return &observedFS{fs, onSync} }
 
 type observedFS struct {
 	vfs.FS
-	onSync, onRead func()
+	onSync func()
 }
 
 func (o *observedFS) observe(f vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &observedFile{f, o.onSync, o.onRead}, nil
+	return &observedFile{f, o.onSync}, nil
 }
 
 func (o *observedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -41,17 +41,7 @@ func (o *observedFS) Unwrap() vfs.FS { return o.FS }
 
 type observedFile struct {
 	vfs.File
-	onSync, onRead func()
-}
-
-func (f *observedFile) Read(p []byte) (int, error) {
-	f.onRead()
-	return f.File.Read(p)
-}
-
-func (f *observedFile) ReadAt(p []byte, offset int64) (int, error) {
-	f.onRead()
-	return f.File.ReadAt(p, offset)
+	onSync func()
 }
 
 func (f *observedFile) Sync() error {

@@ -7,16 +7,16 @@ import (
 )
 
 func TestAGateOpensOnceAndStaysOpen(t *testing.T) {
-	g := NewGate(V2)
+	g := NewGate(Oldest)
 	var early *TooEarlyError
-	if err := g.Require(RecoveryEpochs); g.Allows(RecoveryEpochs) || !errors.As(err, &early) || !strings.Contains(err.Error(), "upgrade finalize") {
-		t.Fatalf("at version 2, the gate must refuse and say what to do, but it said %v", err)
+	if err := g.Require(unset); g.Allows(unset) || !errors.As(err, &early) || !strings.Contains(err.Error(), "upgrade finalize") {
+		t.Fatalf("at the oldest version, the gate must refuse and say what to do, but it said %v", err)
 	}
-	if !g.Raise(V3) || g.Raise(V3) {
-		t.Error("only the first report of version 3 is news")
+	if !g.Raise(Latest) || g.Raise(Latest) {
+		t.Error("only the first report of the latest version is news")
 	}
-	if g.Raise(V2) || !g.Allows(RecoveryEpochs) || g.Require(RecoveryEpochs) != nil {
-		t.Error("a late report of version 2 closed the gate")
+	if g.Raise(Oldest) || !g.Allows(unset) || g.Require(unset) != nil {
+		t.Error("a late report of the oldest version closed the gate")
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/store/stats"
 )
@@ -85,8 +84,6 @@ type Config struct {
 	Limits Limits
 	Store  Store
 	Engine Engine
-	// Version says where ranges may split.
-	Version *version.Gate
 	// Sampler must be shown the requests that reach Store.
 	Sampler *Sampler
 	// Places says how many jobs of a lane the node can spare the CPU for, of the usual number.

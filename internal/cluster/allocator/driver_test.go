@@ -16,7 +16,6 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/store/stats"
 )
@@ -83,7 +82,6 @@ func (c fakeClock) Now() clock.Time {
 func (f *fake) config() Config {
 	cfg := Config{
 		Node: 1, Store: fakeStore{f}, Engine: f, Sampler: new(Sampler), Clock: fakeClock{f.began}, Logger: slog.New(slog.DiscardHandler),
-		Version:      version.NewGate(version.Latest),
 		Places:       func(usual int) int { return usual },
 		View:         func() *membership.View { return f.view },
 		RefreshView:  func(context.Context) bool { return true },

@@ -9,7 +9,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/store/stats"
 )
@@ -86,11 +85,6 @@ func (cfg *Config) wantsLeases(node ranges.NodeID) bool {
 
 func (cfg *Config) splitJob(desc *ranges.Descriptor, key []byte, why string) job {
 	return func(ctx context.Context) outcome {
-		if !cfg.Version.Allows(version.SplitsAmongBracedIDs) {
-			if key = braceCut(desc.Span, key); key == nil {
-				return outcome{err: errNoUse}
-			}
-		}
 		ctx, cancel := context.WithTimeout(ctx, systemTimeout)
 		defer cancel()
 		id, err := cfg.NextRangeID(ctx)

@@ -72,19 +72,6 @@ func groupCut(span keys.Span, key []byte) []byte {
 	return cutAt(span, group.End)
 }
 
-// braceCut returns the split to make instead of key until an upgrade from release 0.2 is final, or nil.
-// That release takes archived IDs that are the same up to a '}' for one group, so a holder refuses to split among them.
-func braceCut(span keys.Span, key []byte) []byte {
-	group := keys.ThroughBrace(key)
-	if len(group) == len(key) {
-		return key
-	}
-	if cut := cutAt(span, group); cut != nil {
-		return cut
-	}
-	return cutAt(span, keys.Prefix(group).End)
-}
-
 // busyCut returns a split above middle that has to its right all the sampled reads that middle has, or nil.
 //
 // The right half of a split serves nothing until it has its first lease. Busy keys that lie just above a growing

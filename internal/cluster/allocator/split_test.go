@@ -10,33 +10,11 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/directory"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
 
 func span(start, end string) keys.Span { return keys.Span{Start: []byte(start), End: []byte(end)} }
-
-func TestUntilAnUpgradeIsFinalRangesSplitAroundBracedIDs(t *testing.T) {
-	const ids = "east/{00000042~id/"
-	for name, c := range map[string]struct {
-		version          version.Cluster
-		start, end, want string
-	}{
-		"it cuts at the brace":               {version.V2, "a", "~", "{u}"},
-		"or after the IDs, if they start it": {version.V2, "{u}", "~", "{u~"},
-		"or nowhere, if they fill it":        {version.V2, "{u}", "{u~", "{u~"},
-		"afterwards it cuts among them":      {version.V3, "{u}", "{u~", "{u}-1"},
-	} {
-		f := newFake(newWorld(9))
-		id, cfg := f.acquire("1 4 2 5 3"), f.config()
-		f.descs[id].Span, cfg.Version = span(ids+c.start, ids+c.end), version.NewGate(c.version)
-		o := cfg.splitJob(f.descs[id], []byte(ids+"{u}-1"), "size")(t.Context())
-		if got := string(f.descs[id].Span.End); got != ids+c.want {
-			t.Errorf("%s: the range ends at %q, want %q (error %v)", name, got, ids+c.want, o.err)
-		}
-	}
-}
 
 func TestDivisible(t *testing.T) {
 	const system = api.Space_SPACE_SYSTEM

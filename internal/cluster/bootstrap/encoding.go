@@ -54,7 +54,7 @@ func (p *Plan) Encode() []byte {
 
 // Decode is the inverse of Encode.
 func Decode(data []byte) (*Plan, error) {
-	oldest, latest := planFormat(version.Oldest), planFormat(version.Latest)
+	oldest, latest := planFormat(version.V2), planFormat(version.Latest)
 	if len(data) == 0 || data[0] < oldest || data[0] > latest {
 		return nil, fmt.Errorf("%w: the plan is not in format %d to %d: run one version on every node", ErrInvalid, oldest, latest)
 	}
@@ -62,7 +62,7 @@ func Decode(data []byte) (*Plan, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: the plan is damaged: %w", ErrInvalid, err)
 	}
-	return layOut(header.Cluster, header.Nodes, Layout{splits, header.Policies, header.Nearness, header.Source, version.Oldest + version.Cluster(data[0]-oldest)})
+	return layOut(header.Cluster, header.Nodes, Layout{splits, header.Policies, header.Nearness, header.Source, version.V2 + version.Cluster(data[0]-oldest)})
 }
 
 func decode(data []byte) (header planHeader, splits [][]byte, err error) {

@@ -27,7 +27,7 @@ func Install(engine *state.Engine, plan *Plan, node ranges.NodeID) error {
 	}
 	w, view := engine.NewWriter(), plan.View()
 	origin := replica.Initial(nil, plan.source.Revision)
-	origin.Roll.Strict = plan.version >= version.IncarnationProofs.Least()
+	origin.Roll.Strict = plan.version >= version.V3
 	keeps := func(desc *ranges.Descriptor) bool {
 		_, on := desc.On(node)
 		return on

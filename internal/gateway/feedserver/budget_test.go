@@ -19,7 +19,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/routes"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/gateway/follow"
 	"tallybrook.example/leasekeeper/internal/gateway/quota"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
@@ -49,7 +48,7 @@ func serveChangesOf(t *testing.T, size int) *gateway {
 		},
 	}
 	s := rpc.NewServer(nil, g.budget.Outbox.ServerOption(api.Feed_Follow_FullMethodName))
-	api.RegisterFeedServer(s, New(Config{Cluster: cluster, Budget: g.budget, Version: version.NewGate(version.Latest), Closed: func() string { return "" }}))
+	api.RegisterFeedServer(s, New(Config{Cluster: cluster, Budget: g.budget, Closed: func() string { return "" }}))
 	go func() { _ = s.Serve(g.listener) }()
 	t.Cleanup(s.Stop)
 	return g

@@ -12,7 +12,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admission"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/gateway/follow"
 	"tallybrook.example/leasekeeper/internal/gateway/quota"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
@@ -26,7 +25,6 @@ type Config struct {
 	Changes   *changes.Service
 	Budget    *Budget
 	Admission *admission.Controller
-	Version   *version.Gate
 	// Closed says why clients must be kept out for now, or "" if they need not.
 	Closed func() string
 	// Check says why a caller may not have a feed. It is nil in the instance that other nodes call.
@@ -61,9 +59,6 @@ func (s *Server) admit(ctx context.Context, req *api.FeedRequest) error {
 	}
 	if why := s.cfg.Closed(); why != "" {
 		return status.Error(codes.Unavailable, why)
-	}
-	if err := s.cfg.Version.Require(version.Feeds); err != nil {
-		return status.Error(codes.Unimplemented, err.Error())
 	}
 	return nil
 }

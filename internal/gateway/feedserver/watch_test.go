@@ -23,7 +23,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/routes"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/gateway/follow"
 	"tallybrook.example/leasekeeper/internal/gateway/quota"
 	"tallybrook.example/leasekeeper/internal/rules/auth"
@@ -47,7 +46,7 @@ func newTicking() *ticking {
 		return &api.LocateResponse{Routes: table.Encode(req.Key, req.End, 1<<10)}, nil
 	}
 	r := &ticking{began: time.Now(), failures: make(chan error, 1)}
-	r.Server = New(Config{Cluster: follow.Cluster{Locate: locate}, Budget: NewBudget(), Version: version.NewGate(version.Latest), Closed: func() string { return "" }})
+	r.Server = New(Config{Cluster: follow.Cluster{Locate: locate}, Budget: NewBudget(), Closed: func() string { return "" }})
 	r.gather = r.follow
 	return r
 }

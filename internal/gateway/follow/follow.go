@@ -17,7 +17,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/routes"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/feed"
 )
 
@@ -64,8 +63,6 @@ type follower struct {
 	work    sync.WaitGroup
 	// delivered is as in window.
 	delivered atomic.Int64
-	// served means that some node has answered, so the cluster has feeds.
-	served bool
 	// refusedBy has the nodes that have refused the caller's certificate since any node last answered.
 	refusedBy map[ranges.NodeID]bool
 	// nodes brings the answer to a request for the list of nodes. The next may be made at locateAt.
@@ -225,7 +222,6 @@ func (f *follower) take(ctx context.Context, e event) error {
 		return nil
 	}
 	defer e.release()
-	f.served = true
 	f.detours.answered(f.calls[e.node])
 	clear(f.refusedBy)
 	if f.tracker.Receive(e.node, e.response); len(e.response.Changes) == 0 {
@@ -254,9 +250,6 @@ func (f *follower) final(node ranges.NodeID, err error) error {
 		if f.refusedBy[node] = true; 2*len(f.refusedBy) > len(f.addrs) {
 			return status.Errorf(codes.PermissionDenied, "permission denied: most nodes refuse the certificate, which may have expired or been revoked, or be from another authority: %v", err)
 		}
-	case code == codes.Unimplemented && !f.served:
-		// A node of release 0.2 does not say why. Once any has served the feed, the others are about to.
-		return status.Error(code, (&version.TooEarlyError{Feature: version.Feeds, Active: version.Oldest}).Error())
 	}
 	return nil
 }

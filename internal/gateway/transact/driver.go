@@ -18,7 +18,6 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
@@ -38,9 +37,8 @@ type Config struct {
 	// RangeOf returns a name that a key group shares with the others of its range. If it is nil, each group stands alone.
 	RangeOf func(group []byte) []byte
 	// Now returns the cluster's time.
-	Now     func() clock.Wall
-	Version *version.Gate
-	Logger  *slog.Logger
+	Now    func() clock.Wall
+	Logger *slog.Logger
 }
 
 // Counters tell what a driver has done since its node started.
@@ -123,9 +121,6 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 
 func (d *Driver) check(req *api.Request) *api.Error {
 	_, err := batch.Check(req)
-	if err == nil {
-		err = d.cfg.Version.Require(version.Transactions)
-	}
 	now, lifetime := d.cfg.Now().UnixMilli(), batch.IDLifetime.Milliseconds()
 	switch {
 	case err != nil:

@@ -8,7 +8,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
@@ -39,7 +38,7 @@ func begin(t *testing.T, lastWaits bool, valueBytes int) *scripted {
 		}
 		s.sent, s.pending[name] = append(s.sent, name), done
 	}
-	s.Driver = New(Config{Send: send, Now: func() clock.Wall { return s.now }, Version: version.NewGate(version.Latest), Logger: slog.Default()})
+	s.Driver = New(Config{Send: send, Now: func() clock.Wall { return s.now }, Logger: slog.Default()})
 	transaction := &api.Transaction{LastPartWaits: lastWaits}
 	for _, key := range []string{"a", "b"} {
 		put := &api.Op{Op: &api.Op_Put{Put: &api.Put{Key: []byte(key), Value: make([]byte, valueBytes)}}}

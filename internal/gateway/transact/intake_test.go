@@ -6,7 +6,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
@@ -14,7 +13,7 @@ func TestATransactionForABusyGroupIsRefusedBeforeAnyStep(t *testing.T) {
 	now := clock.Wall(1_800_000_000 * time.Second)
 	var unanswered []func(*api.Response)
 	d := New(Config{
-		Now: func() clock.Wall { return now }, Version: version.NewGate(version.Latest),
+		Now:  func() clock.Wall { return now },
 		Send: func(_ *api.Request, done func(*api.Response)) { unanswered = append(unanswered, done) },
 	})
 	// wantAdmitted sends transactions until one is refused.

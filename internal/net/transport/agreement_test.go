@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -15,7 +14,7 @@ import (
 
 // agreed is what all nodes of each wire version take for granted of each other. A released
 // version's text never changes: add a version, so that the handshake can tell the builds apart.
-var agreed = map[int]string{2: `
+var agreed = map[int]string{4: `
 promises 1s stasis 500ms
 requests 4096 1048576 2097152 1024 1024 128 8 32 16 10m0s
 results 4128768 10000 100000 67108864
@@ -28,7 +27,6 @@ command 46010203040511030f100172, decodes true
 command 4701020304050a0b0c1a01, decodes true
 command 4801020304051a, decodes true
 command 49010203040511, decodes true
-later kinds wait for cluster version 3
 `}
 
 func TestWhatNodesMustAgreeOnChangesOnlyWithTheWireVersion(t *testing.T) {
@@ -44,11 +42,10 @@ func TestWhatNodesMustAgreeOnChangesOnlyWithTheWireVersion(t *testing.T) {
 		Over: replica.Position{Index: 10, Term: 11}, Revision: 12, Growth: 13, Import: true, Right: 14,
 		Step: ranges.Step{Kind: ranges.EnterJoint, Node: 15, Outgoing: 16, Region: "r"}, Generation: 17,
 	}
-	for c.Kind = replica.Acquire; c.Least() == version.V2; c.Kind++ {
+	for c.Kind = replica.Acquire; c.Kind <= replica.Outbid; c.Kind++ {
 		_, err := replica.DecodeCommand(c.Encode())
 		fmt.Fprintf(&got, "command %x, decodes %t\n", c.Encode(), err == nil)
 	}
-	fmt.Fprintln(&got, "later kinds wait for cluster version", c.Least())
 	if want := agreed[int(supported.oldest)]; got.String() != want {
 		t.Errorf("this build has%s\nand wire version %d has%s", &got, supported.oldest, want)
 	}

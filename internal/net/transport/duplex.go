@@ -27,7 +27,7 @@ type wayBack struct {
 // shared returns the peer's connection if the sender's frames are to go on that, and otherwise nil.
 // The caller holds the sender's lock, and the sender has a connection.
 func (s *frameSender) shared(now time.Time) *framed.Conn {
-	if s.t.cfg.Node < s.to || !s.conn.version.Allows(version.DuplexFrames) {
+	if s.t.cfg.Node < s.to {
 		return nil
 	}
 	source := s.t.receivers[s.lane].Load().sourceOf(s.to)

@@ -31,7 +31,7 @@ func (m *member) sharesAt(now time.Time) bool {
 
 func TestTheHigherNodeSendsOnTheConnectionThatTheLowerDialled(t *testing.T) {
 	before := time.Now()
-	low, high := acquainted(t, version.V3)
+	low, high := acquainted(t, version.Oldest)
 	if low.sharesAt(before) || !high.sharesAt(before) {
 		t.Fatalf("the lower shares: %t, and the higher: %t", low.sharesAt(before), high.sharesAt(before))
 	}
@@ -43,15 +43,8 @@ func TestTheHigherNodeSendsOnTheConnectionThatTheLowerDialled(t *testing.T) {
 	}
 }
 
-func TestNoConnectionIsSharedBeforeTheUpgradeIsFinal(t *testing.T) {
-	before := time.Now()
-	if _, high := acquainted(t, version.V2); high.sharesAt(before) {
-		t.Error("release 0.2 would hang up on such a frame")
-	}
-}
-
 func TestFramesLeaveASharedConnectionThatHasFallenQuiet(t *testing.T) {
-	low, high := acquainted(t, version.V3)
+	low, high := acquainted(t, version.Oldest)
 	time.Sleep(silentAfter)
 	if high.sharesAt(time.Now()) {
 		t.Error("the connection may be dead, and is still used")

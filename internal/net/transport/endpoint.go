@@ -92,11 +92,6 @@ type Endpoint struct {
 	closed   chan struct{}
 	// calls has the connections of Transport.Conn, and control those of Transport.ControlConn.
 	calls, control *rpc.Pool
-	// former is the node that was last proved old here, or nil. The call that brought the proof may
-	// never get its answer, so those whom that node misled are told for as long as they call it.
-	former atomic.Pointer[Config]
-	// loading is the node's own.
-	loading loading
 
 	// ordinary has those of the clients that may be turned away. strangers have yet to say
 	// what they are, or to prove it with a certificate.

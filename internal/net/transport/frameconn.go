@@ -73,11 +73,7 @@ func (t *Transport) connect(to destination) (*frameConn, error) {
 		return nil, err
 	}
 	stop := context.AfterFunc(ctx, conn.Close)
-	h := t.handshake(to.to)
-	if to.lane == frameLane {
-		h.others = t.hearsayFor(to.to)
-	}
-	theirs, err := introduceOn(conn, h)
+	theirs, err := introduceOn(conn, t.handshake(to.to))
 	if !stop() {
 		err = errors.New("the node does not answer a new connection")
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -44,10 +43,6 @@ type handshake struct {
 	caller   health.Party
 	// dismissed means that the caller's cluster has told the node that it calls to leave.
 	dismissed bool
-	// latestTrust is the caller's Trust.Latest.
-	latestTrust ranges.ProcessID
-	// others is sent only on a connection for Raft's frames.
-	others []hearsay
 }
 
 func (h handshake) attach(ctx context.Context) context.Context {
@@ -56,21 +51,13 @@ func (h handshake) attach(ctx context.Context) context.Context {
 
 func (h handshake) encode(v versions) []byte {
 	buf := v.encode()
-	if v.carriesActive() {
-		buf = wire.Append(buf, h.stage.Active)
-	}
+	buf = wire.Append(buf, h.stage.Active)
 	buf = wire.AppendBytes(wire.AppendBytes(buf, []byte(h.addr)), []byte(h.cluster))
 	var dismissed uint8
 	if h.dismissed {
 		dismissed = 1
 	}
 	buf = h.caller.Encode(wire.Append(wire.Append(wire.Append(buf, h.from), h.to), dismissed))
-	for _, said := range h.others {
-		buf = said.append(buf)
-	}
-	if h.latestTrust != 0 {
-		buf = hearsay{trustBearer, health.Party{Saw: ranges.HighWater{Process: h.latestTrust}}}.append(buf)
-	}
 	return buf
 }
 
@@ -85,26 +72,15 @@ func decodeHandshake(opening []byte, ours versions) (handshake, error) {
 		return handshake{}, err
 	}
 	h := handshake{newest: theirs.newest, stage: version.Stage{Floor: theirs.oldest}}
-	if theirs.carriesActive() {
-		wire.Read(&r, &h.stage.Active)
-	}
+	wire.Read(&r, &h.stage.Active)
 	h.addr, h.cluster = string(r.Bytes()), string(r.Bytes())
 	wire.Read(&r, &h.from)
 	wire.Read(&r, &h.to)
 	var dismissed uint8
 	wire.Read(&r, &dismissed)
 	h.dismissed = dismissed != 0
-	err := h.caller.Decode(&r)
-	for err == nil && r.More() {
-		var said hearsay
-		wire.Read(&r, &said.node)
-		if err = said.party.Decode(&r); said.node == trustBearer {
-			h.latestTrust = said.party.Saw.Process
-		} else {
-			h.others = append(h.others, said)
-		}
-	}
-	if err != nil {
+	// Release 0.4 may go on with what it knows of third nodes.
+	if err := h.caller.Decode(&r); err != nil {
 		return handshake{}, refusal("handshake: %v", err)
 	}
 	return h, nil
@@ -117,8 +93,8 @@ func refusal(format string, args ...any) error {
 // memberCheck decides whether to take a call that only cluster members may make.
 type memberCheck func(handshake) error
 
-func (member memberCheck) guard(ctx context.Context, method string, ours versions, trust Trust) error {
-	if err := grpc.SetHeader(ctx, trust.addTo(metadata.Pairs(versionsKey, string(ours.encode())))); err != nil {
+func (member memberCheck) guard(ctx context.Context, method string, ours versions) error {
+	if err := grpc.SetHeader(ctx, metadata.Pairs(versionsKey, string(ours.encode()))); err != nil {
 		return err
 	}
 	h, err := readHandshake(ctx, ours)
@@ -138,43 +114,20 @@ func (t *Transport) checkMember(h handshake) error {
 	case h.cluster != t.cfg.Cluster:
 		return refusal("%s is in cluster %q, and the caller at %s in %q", addr, t.cfg.Cluster, h.addr, h.cluster)
 	case h.to != t.cfg.Node:
-		return t.endpoint.former.Load().warn(h, refusal("%s is now node %d, not node %d", addr, t.cfg.Node, h.to))
+		return refusal("%s is now node %d, not node %d", addr, t.cfg.Node, h.to)
 	}
-	t.cfg.Trust.hear(h.latestTrust) // The caller that is refused below may be the very disk that was trusted.
 	self := t.cfg.Party(h.from)
 	if self.Trusts(h.caller) && h.caller.Trusts(self) {
-		t.accept(h)
 		return t.catchUp(h.stage)
 	}
-	if self.MisledBy(h.caller) {
-		t.cfg.MisledBy(h.from)
-	}
 	if h.caller.ProvesOld(self) {
-		t.provedOld(proof(h.from, h.to, h.caller))
+		t.cfg.ProvedOld(proof(h.from, h.to, h.caller))
 	}
 	if self.ProvesOld(h.caller) {
 		return withDetail(refusal("%s", proof(h.to, h.from, self)), &peerpb.Outdated{})
 	}
-	return t.cfg.warn(h, refusal(
-		"node %d at %s and node %d at %s do not share one history: one of them is an old directory, or belongs to a copy of the cluster", h.to, addr, h.from, h.addr))
-}
-
-func (t *Transport) provedOld(proof string) {
-	t.endpoint.former.Store(&t.cfg)
-	t.cfg.ProvedOld(proof)
-}
-
-// Remember has the port speak for a node that has been proved old, as it was then.
-func (e *Endpoint) Remember(cluster string, node ranges.NodeID, was health.Party) {
-	e.former.Store(&Config{Cluster: cluster, Node: node, Party: func(ranges.NodeID) health.Party { return was }})
-}
-
-// warn adds to a refusal that this node has misled the caller, if it has. cfg may be nil.
-func (cfg *Config) warn(h handshake, refused error) error {
-	if cfg == nil || h.cluster != cfg.Cluster || h.to != cfg.Node || !h.caller.MisledBy(cfg.Party(h.from)) {
-		return refused
-	}
-	return withDetail(refused, &peerpb.Misled{Node: uint32(h.to)})
+	return refusal(
+		"node %d at %s and node %d at %s do not share one history: one of them is an old directory, or belongs to a copy of the cluster", h.to, addr, h.from, h.addr)
 }
 
 func withDetail(refused error, detail protoadapt.MessageV1) error {
@@ -186,15 +139,12 @@ func proof(witness, old ranges.NodeID, p health.Party) string {
 	return fmt.Sprintf("node %d saw write %d of node %d, which this directory does not have", witness, p.Saw.Position, old)
 }
 
-// Heed passes on what a peer's refusal proves of either node, and returns it.
+// Heed passes on what a peer's refusal proves of this node, and returns it.
 func (t *Transport) Heed(refused error) error {
 	s := status.Convert(refused)
 	for _, detail := range s.Details() {
-		switch detail := detail.(type) {
-		case *peerpb.Outdated:
-			t.provedOld(s.Message())
-		case *peerpb.Misled:
-			t.noteMisled(ranges.NodeID(detail.Node))
+		if _, outdated := detail.(*peerpb.Outdated); outdated {
+			t.cfg.ProvedOld(s.Message())
 		}
 	}
 	return refused
@@ -221,22 +171,12 @@ func (a afresh) Invoke(ctx context.Context, method string, req, reply any, opts 
 type introduced struct {
 	conn *grpc.ClientConn
 	handshake
-	trust Trust
 }
 
 func (c introduced) Invoke(ctx context.Context, method string, req, reply any, opts ...grpc.CallOption) error {
-	var header metadata.MD
-	err := c.conn.Invoke(c.attach(ctx), method, req, reply, append(slices.Clip(opts), grpc.Header(&header))...)
-	if err == nil { // A refusal may be from another cluster.
-		c.trust.hearHeader(header)
-	}
-	return err
+	return c.conn.Invoke(c.attach(ctx), method, req, reply, opts...)
 }
 
 func (c introduced) NewStream(ctx context.Context, desc *grpc.StreamDesc, method string, opts ...grpc.CallOption) (grpc.ClientStream, error) {
-	stream, err := c.conn.NewStream(c.attach(ctx), desc, method, opts...)
-	if err != nil {
-		return nil, err
-	}
-	return &trustStream{ClientStream: stream, trust: c.trust}, nil
+	return c.conn.NewStream(c.attach(ctx), desc, method, opts...)
 }

@@ -2,11 +2,8 @@ package transport
 
 import (
 	"cmp"
-	"errors"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
-	"syscall"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -40,10 +37,6 @@ type frameSender struct {
 	destination
 	// wanted asks for a new connection, since there is none or it is silent.
 	wanted chan struct{}
-	// tried means that an attempt to connect has ended, and its outcome has been heeded.
-	tried atomic.Bool
-	// loading is the destination's.
-	loading loading
 
 	mu   sync.Mutex
 	conn *frameConn
@@ -61,13 +54,6 @@ func (t *Transport) Send(to ranges.NodeID, frame []byte) { t.send(destination{to
 // for that connection.
 func (t *Transport) SendHeartbeat(to ranges.NodeID, frame []byte) {
 	t.send(destination{to, heartbeatLane}, frame)
-}
-
-// Tried reports whether an attempt to connect for Send has ended, in a handshake or in failure.
-// If the node answered with proof that this one is old, ProvedOld has been told.
-func (t *Transport) Tried(to ranges.NodeID) bool {
-	s := t.senderFor(to)
-	return s != nil && s.tried.Load()
 }
 
 // senderFor returns the one that Send uses, or nil.
@@ -187,7 +173,6 @@ func (s *frameSender) run() {
 		pause    time.Duration
 		failedAt time.Time
 		reported string
-		began    = time.Now()
 	)
 	for {
 		var (
@@ -207,16 +192,7 @@ func (s *frameSender) run() {
 		case err = <-ended:
 			s.use(nil)
 		case <-s.wanted:
-			// A moved directory has forgotten the addresses, and is asking its --join nodes for them.
-			counts := s.t.cfg.Resolve(s.to) != "" || time.Since(began) > openTimeout
-			if err = s.t.Heed(s.redial()); saysLoading(err) {
-				s.loading.renew()
-			} else if errors.Is(err, syscall.ECONNREFUSED) {
-				s.loading.end() // Its process has gone. One that dies in every load would be awaited for ever.
-			}
-			if counts {
-				s.tried.Store(true)
-			}
+			err = s.t.Heed(s.redial())
 		}
 		if err == nil || s.t.ctx.Err() != nil {
 			continue

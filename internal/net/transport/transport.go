@@ -26,13 +26,6 @@ type Config struct {
 	// Heard is told the address of each member that sends frames, about every
 	// HeardEvery while it does. It must not block.
 	Heard func(node ranges.NodeID, addr string)
-	// TrustsDisks, if set, reports whether a disk may have counted with no proof that it was current. Only then can
-	// an old one have misled a majority, so only then do handshakes pass on what third nodes have shown.
-	TrustsDisks func() bool
-	// Shown is what Transport.Shown returned in the node's last process.
-	Shown []Shown
-	// Trust is passed on in both directions, before anything else that a call carries.
-	Trust Trust
 	// Dismissed, if set, reports whether the cluster has told a node to leave. Calls to it
 	// say so, since its address may since have gone to a node of another cluster.
 	Dismissed func(ranges.NodeID) bool
@@ -41,9 +34,6 @@ type Config struct {
 	// ProvedOld is told of a peer's proof that this node has lost what it
 	// acknowledged. It must not block.
 	ProvedOld func(proof string)
-	// MisledBy is told of a peer that has taken part since it lost what it acknowledged.
-	// It must not block.
-	MisledBy func(ranges.NodeID)
 	// Advance is told of a member that is at a later stage than Options.Version. It makes that
 	// stage durable, and then raises the gate. The member's call waits for it.
 	Advance func(version.Stage) error
@@ -73,12 +63,6 @@ type Transport struct {
 	snapshots *rpc.Pool
 	// Incoming snapshots that are urgent have a pacer of their own, since the others may be dozens.
 	outgoing, incoming, urgent *pacer
-	// misledBy has the IDs of the peers that are said to have misled this node.
-	misledBy sync.Map
-	// suspects has those for which Suspects is true.
-	suspects sync.Map
-	// histories has, by ID, the latest that each member has shown in a call that was accepted.
-	histories sync.Map
 
 	// receivers has those of the latest servers, for the two lanes of frames.
 	receivers [lanes]atomic.Pointer[frameReceiver]
@@ -95,9 +79,6 @@ func New(e *Endpoint, cfg Config) *Transport {
 		snapshots: rpc.NewPeerPool(e.opts.DialNodes, e.dialer(callLane)),
 		outgoing:  newPacer(cfg.SnapshotBytesPerSecond, cfg.Delay), incoming: newPacer(0, cfg.Delay), urgent: newPacer(0, cfg.Delay),
 		senders: map[destination]*frameSender{},
-	}
-	for _, s := range cfg.Shown {
-		t.histories.Store(s.Node, s.History)
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t
@@ -134,19 +115,19 @@ func (t *Transport) reach(to ranges.NodeID, connect func(addr string) (*grpc.Cli
 		return introduced{}, err
 	}
 	conn, err := connect(addr)
-	return introduced{conn, t.handshake(to), t.cfg.Trust}, err
+	return introduced{conn, t.handshake(to)}, err
 }
 
 // ConnAt is Conn for a node that has been found at addr.
 func (t *Transport) ConnAt(to ranges.NodeID, addr string) (grpc.ClientConnInterface, error) {
 	conn, err := t.endpoint.calls.Conn(addr)
-	return introduced{conn, t.handshake(to), t.cfg.Trust}, err
+	return introduced{conn, t.handshake(to)}, err
 }
 
 func (t *Transport) handshake(to ranges.NodeID) handshake {
 	return handshake{
 		addr: t.endpoint.opts.Advertise, stage: t.endpoint.opts.Version.Stage(),
-		cluster: t.cfg.Cluster, from: t.cfg.Node, to: to, caller: t.cfg.Party(to), latestTrust: t.cfg.Trust.latest(),
+		cluster: t.cfg.Cluster, from: t.cfg.Node, to: to, caller: t.cfg.Party(to),
 		dismissed: t.cfg.Dismissed != nil && t.cfg.Dismissed(to),
 	}
 }

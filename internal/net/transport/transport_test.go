@@ -40,12 +40,12 @@ type member struct {
 	frames   chan []byte
 	snapshot func(io.Reader) error
 	// gate is locked while nothing that the member sends gets through.
-	gate        sync.RWMutex
-	wrapped     atomic.Int32
-	peer        atomic.Pointer[member]
-	party       atomic.Pointer[rules.Party]
-	old, misled atomic.Bool
-	diskFails   atomic.Bool
+	gate      sync.RWMutex
+	wrapped   atomic.Int32
+	peer      atomic.Pointer[member]
+	party     atomic.Pointer[rules.Party]
+	old       atomic.Bool
+	diskFails atomic.Bool
 }
 
 func (m *member) Deliver(_ ranges.NodeID, frame []byte) { m.frames <- frame }
@@ -90,7 +90,6 @@ func start(t testing.TB, cluster string, id ranges.NodeID) *member {
 		Resolve: func(ranges.NodeID) string { return m.peer.Load().addr },
 		Heard:   func(ranges.NodeID, string) {},
 		Party:   func(ranges.NodeID) rules.Party { return *m.party.Load() }, ProvedOld: func(string) { m.old.Store(true) },
-		MisledBy: func(ranges.NodeID) { m.misled.Store(true) },
 		Advance: func(to version.Stage) error {
 			if m.diskFails.Load() {
 				return syscall.EIO
@@ -279,7 +278,6 @@ func TestNothingPassesBetweenTwoHistories(t *testing.T) {
 		{"an old callee", rules.Party{History: original, Saw: sawOriginal}, rules.Party{History: fork}, false, true},
 		{"a copied cluster", rules.Party{History: fork, Saw: sawFork}, rules.Party{History: original, Saw: sawOriginal}, false, false},
 	} {
-		c.caller.Voting, c.callee.Voting = true, true
 		for name, try := range map[string]func(*member) error{
 			"a call": func(a *member) error { return a.sendSnapshot(2, []byte("x")) },
 			"frames": func(a *member) error { _, err := a.connect(destination{2, frameLane}); return err },
@@ -290,9 +288,6 @@ func TestNothingPassesBetweenTwoHistories(t *testing.T) {
 			err := a.Heed(try(a))
 			if status.Code(err) != codes.FailedPrecondition || a.old.Load() != c.callerOld || b.old.Load() != c.calleeOld {
 				t.Errorf("%s, %s: got %v, with the caller old %t and the callee old %t", c.name, name, err, a.old.Load(), b.old.Load())
-			}
-			if a.misled.Load() != c.calleeOld || b.misled.Load() != c.callerOld {
-				t.Errorf("%s, %s: the caller was misled %t, and the callee %t", c.name, name, a.misled.Load(), b.misled.Load())
 			}
 		}
 	}

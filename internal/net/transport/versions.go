@@ -1,17 +1,12 @@
 package transport
 
 import (
-	"context"
-	"strings"
-
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/base/wire"
-	"tallybrook.example/leasekeeper/internal/net/peerpb"
 )
 
 // versions is the range of cluster versions that a node speaks. Two nodes talk only if
@@ -36,10 +31,6 @@ func readVersions(r *wire.Reader) (v versions) {
 	wire.Read(r, &v.oldest)
 	return v
 }
-
-// carriesActive reports whether the caller's active version follows v in a handshake.
-// Release 0.2 expects no such number, but it refuses these callers before it reads on.
-func (v versions) carriesActive() bool { return v.oldest >= version.V3 }
 
 // admit returns the refusal of a caller that has no version in common with v, or nil.
 func (v versions) admit(theirs versions) error {
@@ -87,19 +78,4 @@ func (s versionedStream) RecvMsg(m any) error {
 		return err
 	}
 	return s.endpoint.speaks().admit(s.caller)
-}
-
-// NewestAt returns the newest version that the node at addr speaks, or an error if no node answers.
-func (e *Endpoint) NewestAt(ctx context.Context, addr string) (version.Cluster, error) {
-	var header metadata.MD
-	_, err := peerpb.NewFormationClient(e.Afresh(addr)).Hello(ctx, &peerpb.HelloRequest{}, grpc.Header(&header))
-	if given := header.Get(versionsKey); len(given) > 0 {
-		r := wire.NewReader([]byte(given[0]))
-		return readVersions(&r).newest, r.Err()
-	}
-	// Release 0.1 names its version only in the text of its refusal.
-	if strings.HasPrefix(status.Convert(err).Message(), "this node speaks wire version 1,") {
-		return version.V1, nil
-	}
-	return 0, status.Errorf(codes.Unavailable, "no node at %s gives its version: %v", addr, err)
 }

@@ -1,13 +1,11 @@
 package transport
 
 import (
-	"context"
 	"errors"
 	"io"
 	"net"
 	"strings"
 	"testing"
-	"time"
 
 	"google.golang.org/grpc/metadata"
 
@@ -16,12 +14,12 @@ import (
 	"tallybrook.example/leasekeeper/internal/net/peerpb"
 )
 
-// previous is what release 0.2 speaks.
-var previous = versions{newest: version.V2, oldest: version.V2}
+// previous is what the previous release speaks.
+var previous = versions{newest: version.Oldest, oldest: version.Oldest}
 
-func (m *member) raiseFloor() { m.endpoint.opts.Version.Advance(version.Stage{Floor: version.V3}) }
+func (m *member) raiseFloor() { m.endpoint.opts.Version.Advance(version.Stage{Floor: version.Latest}) }
 
-// callAsPrevious opens a connection for frames from a to b as release 0.2 would, and returns the answer.
+// callAsPrevious opens a connection for frames from a to b as the previous release would, and returns the answer.
 func callAsPrevious(t *testing.T, a, b *member) (*framed.Conn, string) {
 	raw, err := a.endpoint.dialer(frameLane)(t.Context(), b.addr)
 	must(t, err)
@@ -47,7 +45,7 @@ func TestRaisingTheFloorEndsAndRefusesFramesFromThePreviousRelease(t *testing.T)
 	if _, err := conn.Receive(nil, 0); err == nil || len(b.frames) > 0 {
 		t.Errorf("the connection stayed open (%v), or delivered %d more frames", err, len(b.frames))
 	}
-	if _, answer := callAsPrevious(t, a, b); !strings.Contains(answer, "speaks wire versions 3 to 5, and the caller 2 to 2") {
+	if _, answer := callAsPrevious(t, a, b); !strings.Contains(answer, "speaks wire versions 5 to 5, and the caller 4 to 4") {
 		t.Errorf("a new connection got %q", answer)
 	}
 }
@@ -84,7 +82,7 @@ func TestRaisingTheFloorStopsFramesToThePreviousRelease(t *testing.T) {
 	a.peer.Store(&member{addr: listener.Addr().String()})
 	a.Send(2, []byte("before"))
 
-	// This end answers as release 0.2 would.
+	// This end answers as the previous release would.
 	raw, err := listener.Accept()
 	must(t, err)
 	_, err = readGreeting(raw.(*net.TCPConn))
@@ -116,7 +114,7 @@ func TestRaisingTheFloorStopsFramesToThePreviousRelease(t *testing.T) {
 
 func TestANodeRecordsItsCallersStageBeforeItTakesAFrame(t *testing.T) {
 	a, b := pair(t)
-	a.endpoint.opts.Version.Raise(version.V3)
+	a.endpoint.opts.Version.Raise(version.Latest)
 	b.diskFails.Store(true)
 	if _, err := a.connect(destination{2, frameLane}); err == nil || !strings.Contains(err.Error(), "cannot record") {
 		t.Fatalf("a node that cannot record the stage answered %v", err)
@@ -124,7 +122,7 @@ func TestANodeRecordsItsCallersStageBeforeItTakesAFrame(t *testing.T) {
 	b.diskFails.Store(false)
 	a.Send(2, []byte("frame"))
 	<-b.frames
-	if got := b.endpoint.opts.Version.Stage(); got != version.At(version.V3) {
+	if got := b.endpoint.opts.Version.Stage(); got != version.At(version.Latest) {
 		t.Errorf("the callee is at %+v", got)
 	}
 }
@@ -132,32 +130,20 @@ func TestANodeRecordsItsCallersStageBeforeItTakesAFrame(t *testing.T) {
 func TestANodeOfAnotherClusterDoesNotPassItsStageOn(t *testing.T) {
 	a, b := start(t, "upgraded", 1), start(t, "c", 2)
 	a.peer.Store(b)
-	a.endpoint.opts.Version.Raise(version.V3)
+	a.endpoint.opts.Version.Raise(version.Latest)
 	_, err := a.connect(destination{2, frameLane})
-	if got := b.endpoint.opts.Version.Stage(); err == nil || got != version.At(version.V2) {
+	if got := b.endpoint.opts.Version.Stage(); err == nil || got != version.At(version.Oldest) {
 		t.Errorf("the call gave %v, and the callee is at %+v", err, got)
 	}
 }
 
-func TestNewestAtReportsSilenceAsAnError(t *testing.T) {
-	a := start(t, "c", 1)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	defer listener.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
-	defer cancel()
-	if v, err := a.endpoint.NewestAt(ctx, listener.Addr().String()); err == nil {
-		t.Errorf("a port that says nothing speaks version %d", v)
-	}
-}
-
 func FuzzDecodeHandshake(f *testing.F) {
-	h := handshake{addr: "a:1", cluster: "c", from: 1, to: 2, stage: version.At(version.V3)}
+	h := handshake{addr: "a:1", cluster: "c", from: 1, to: 2, stage: version.At(version.Latest)}
 	f.Add(h.encode(previous))
 	f.Add(h.encode(speaking(h.stage)))
 	f.Fuzz(func(t *testing.T, opening []byte) {
-		if h, err := decodeHandshake(opening, speaking(version.At(version.V3))); err == nil && h.newest < version.V3 {
-			t.Errorf("a caller of version %d got past a floor of 3", h.newest)
+		if h, err := decodeHandshake(opening, speaking(version.At(version.Latest))); err == nil && h.newest < version.Latest {
+			t.Errorf("a caller of version %d got past the latest floor", h.newest)
 		}
 	})
 }

@@ -71,7 +71,7 @@ func (d *Dir) SetAsidePath() string { return d.join(setAsideName) }
 // admitted a successor, and sets the log and state aside. Both must be closed.
 func (d *Dir) Retire(successor string) error {
 	err := d.change(func(id *Identity) error {
-		id.Directory, id.Node, id.Replaces, id.Old, id.History, id.MisledBy = successor, 0, id.Node, "", nil, nil
+		id.Directory, id.Node, id.Replaces, id.Old, id.History = successor, 0, id.Node, "", nil
 		return d.remark(id)
 	})
 	if err != nil {

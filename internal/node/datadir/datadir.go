@@ -25,6 +25,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
@@ -51,6 +52,8 @@ type Options struct {
 	Now clock.Wall
 	// Current is an operator's word that a copy is the node's latest state. It stays a copy until its peers have seen it.
 	Current bool
+	// Migrate is an operator's word that every node of an earlier release has stopped. See CheckRolling.
+	Migrate bool
 }
 
 // Dir is a locked data directory. It is safe for concurrent use.
@@ -80,7 +83,7 @@ func Open(opts Options) (*Dir, error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("cannot lock data directory %s (is another node running on it?): %w", d.path, err)
 	}
-	if err := d.start(opts); err != nil {
+	if err := d.startOrMigrate(opts); err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", d.path, err), d.lock.Close())
 	}
 	return d, nil
@@ -122,13 +125,10 @@ func (d *Dir) start(opts Options) error {
 	id.Copied = id.Copied || !original
 	if id.Node != 0 {
 		d.reached = d.readReach()
-		if err := d.keepReach(); err != nil {
-			return err
-		}
 	}
 	id.Process = nextProcess(id.Process, opts.Now)
-	if opts.Current && id.Old != "" {
-		id.Old, id.Former = "", Former{}
+	if opts.Current {
+		id.Old = ""
 	}
 	// A name stands for one set of votes, so two directories must never be admitted
 	// under the same. One that has no node keeps its name only for a plan's sake.
@@ -177,7 +177,8 @@ func (d *Dir) Check() error {
 // must already be durable.
 func (d *Dir) Assign(cluster string, node ranges.NodeID) error {
 	return d.change(func(id *Identity) error {
-		id.Cluster, id.Node = cluster, node
+		// With no stage, a crash would leave a directory that seems to need migrating.
+		id.Cluster, id.Node, id.Stage = cluster, node, id.Stage.Merge(version.At(version.Oldest))
 		return errors.Join(d.resetReach(), disk.MakeDir(d.fs, d.LogPath()), disk.MakeDir(d.fs, d.StatePath()))
 	})
 }
@@ -221,21 +222,9 @@ func (d *Dir) RecordStart(position ranges.LogPosition) error {
 
 // MarkOld records a peer's proof that the directory has lost what its node
 // acknowledged. Without it, a restart with that peer out of reach would vote again.
-// voting says whether this process had begun to take part.
-func (d *Dir) MarkOld(proof string, voting bool) error {
+func (d *Dir) MarkOld(proof string) error {
 	return d.change(func(id *Identity) error {
-		id.Old, id.Former = proof, Former{id.Node, id.History, voting}
-		return nil
-	})
-}
-
-// MarkMisled adds a peer to MisledBy, unless it is there.
-func (d *Dir) MarkMisled(peer ranges.NodeID) error {
-	if slices.Contains(d.Identity().MisledBy, peer) {
-		return nil
-	}
-	return d.change(func(id *Identity) error {
-		id.MisledBy = append(slices.Clip(id.MisledBy), peer)
+		id.Old = proof
 		return nil
 	})
 }

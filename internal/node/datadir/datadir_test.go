@@ -119,7 +119,7 @@ func TestAWaitingDirectoryHasANewNameAtEachStart(t *testing.T) {
 
 func TestOnlyAnOperatorUndoesAProofOfAge(t *testing.T) {
 	opts := options(t.TempDir())
-	visit(t, opts, assign, func(d *Dir) error { return d.MarkOld("proof", false) })
+	visit(t, opts, assign, func(d *Dir) error { return d.MarkOld("proof") })
 	restarted := visit(t, opts)
 	opts.Current = true
 	if moved := visit(t, opts); restarted.Old != "proof" || moved.Old != "" {

@@ -27,8 +27,6 @@ const (
 	ApplicantsFile File = "applicants"
 	// RevokedFile has the keys of the certificates that the node knows to be revoked.
 	RevokedFile File = "revoked"
-	// HearsayFile has the starts that each peer last showed, once any disk has been trusted.
-	HearsayFile File = "hearsay"
 
 	identityFile File = "identity"
 	// spareFile is a second copy of the identity. It is written first, so it is never the older.

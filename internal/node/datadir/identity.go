@@ -19,7 +19,7 @@ type Identity struct {
 	Directory string `json:"directory"`
 	Region    string `json:"region"`
 	// Stage is how far the directory has come in its cluster's upgrades. It outlives Retire,
-	// and is zero in a directory that has never been past version 2.
+	// and is zero until Assign, and in a directory that has never been past version 2.
 	Stage version.Stage `json:"stage,omitzero"`
 	// Cluster is empty until the first Assign, and outlives Retire.
 	Cluster string `json:"cluster"`
@@ -36,18 +36,6 @@ type Identity struct {
 	History health.History `json:"history,omitempty"`
 	// Old is the proof, if a peer has given one, that the directory cannot be Node.
 	Old string `json:"old,omitempty"`
-	// Former is the node that was last proved old here. It outlives Retire, since a peer
-	// that the node misled may return at any time, and must be told.
-	Former Former `json:"former,omitzero"`
-	// MisledBy has the peers that took part after they had lost writes which this node saw.
-	MisledBy []ranges.NodeID `json:"misledBy,omitempty"`
-}
-
-// Former is a node as it was when it was proved old.
-type Former struct {
-	Node    ranges.NodeID  `json:"node"`
-	History health.History `json:"history"`
-	Voting  bool           `json:"voting"`
 }
 
 // savedIdentity is the content of an identity file.

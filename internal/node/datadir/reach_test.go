@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
@@ -20,18 +21,14 @@ func reachAtStart(t *testing.T, opts Options) (reached ranges.LogPosition) {
 	return reached
 }
 
-func TestTheLogsReachOutlivesAPowerCut(t *testing.T) {
-	mem := vfs.NewCrashableMem()
-	opts := Options{FS: mem, Path: "/d", Region: "east"}
-	visit(t, opts, assign, pulsing(40), (*Dir).SaveReach, pulsing(41))
-	if opts.FS = mem.CrashClone(vfs.CrashCloneCfg{}); reachAtStart(t, opts) != 40 {
-		t.Errorf("the log has reached %d, want 40", reachAtStart(t, opts))
-	}
+// savedReach leaves the file that earlier releases synced.
+func savedReach(d *Dir) error {
+	return disk.WriteFile(d.fs, d.join(reachName), pulse{Reached: d.Reached()}.encode())
 }
 
 func TestASuccessorInheritsNoSavedReach(t *testing.T) {
 	opts := options(t.TempDir())
-	visit(t, opts, assign, pulsing(40), (*Dir).SaveReach, func(d *Dir) error { return d.Retire("heir") }, assign)
+	visit(t, opts, assign, pulsing(40), savedReach, func(d *Dir) error { return d.Retire("heir") }, assign)
 	if got := reachAtStart(t, opts); got != 0 {
 		t.Errorf("the new node's log has reached %d", got)
 	}

@@ -24,14 +24,15 @@ func TestTheIdentityKeepsThePreviousFormatUntilTheFloorRises(t *testing.T) {
 			}
 		}
 	}
-	expect("leasekeeper 2 ", version.Stage{})
+	visit(t, opts, assign)
+	expect("leasekeeper 4 ", version.At(version.V4))
 
-	prepared := version.Stage{Floor: version.V3, Active: version.V2}
+	prepared := version.Stage{Floor: version.V5, Active: version.V4}
 	visit(t, opts, func(d *Dir) error { return d.Advance(prepared) })
-	expect("leasekeeper 3 ", prepared)
+	expect("leasekeeper 5 ", prepared)
 
-	for _, stage := range []version.Stage{version.At(version.V3), prepared} {
+	for _, stage := range []version.Stage{version.At(version.V5), prepared} {
 		visit(t, opts, func(d *Dir) error { return d.Advance(stage) })
-		expect("leasekeeper 3 ", version.At(version.V3))
+		expect("leasekeeper 5 ", version.At(version.V5))
 	}
 }

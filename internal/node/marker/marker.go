@@ -43,8 +43,8 @@ const (
 	format = 1
 
 	positionWord, flagsWord = 0, 1
-	// Release 0.3 takes any flag for confirmedFlag, so no other may be set while it could still run.
-	confirmedFlag, finalizingFlag, informedFlag = 1, 2, 4
+	// Release 0.4 also sets the flag 2.
+	confirmedFlag, informedFlag = 1, 4
 )
 
 // vouchesFor reports whether the record is about the directory in which last is the latest start.
@@ -111,9 +111,6 @@ func (m *Marker) Kept() bool { return m.kept }
 // Confirmed reports whether an earlier process of this incarnation called Confirm.
 func (m *Marker) Confirmed() bool { return m.start.Flags&confirmedFlag != 0 }
 
-// Finalizing reports whether an earlier process of this incarnation called NoteFinalizing.
-func (m *Marker) Finalizing() bool { return m.start.Flags&finalizingFlag != 0 }
-
 // Informed reports whether an earlier process of this incarnation called NoteInformed.
 func (m *Marker) Informed() bool { return m.start.Flags&informedFlag != 0 }
 
@@ -158,9 +155,6 @@ func (m *Marker) Advance(synced ranges.LogPosition) {
 
 // Confirm records an operator's word that the disk was current when the incarnation began.
 func (m *Marker) Confirm() { m.setFlag(confirmedFlag) }
-
-// NoteFinalizing records that the incarnation has taken part in finalizing an upgrade.
-func (m *Marker) NoteFinalizing() { m.setFlag(finalizingFlag) }
 
 // NoteInformed records that the incarnation has caught up with the revoked certificates, and saved them.
 func (m *Marker) NoteInformed() { m.setFlag(informedFlag) }

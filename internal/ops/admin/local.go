@@ -148,7 +148,7 @@ func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.Survey
 	subject, listed := l.view().Node(about)
 	resp.ThinksStaying = listed && subject.Staying()
 	resp.Unable = now.Unable && now.NotReady != stats.NoMajority
-	resp.Conflicts, resp.Untraced, resp.Unsaved = uint64(now.Conflicts), uint64(now.Untraced), now.Unsaved > 0 || now.Unexamined
+	resp.Conflicts, resp.Unsaved = uint64(now.Conflicts), now.Unsaved > 0 || now.Unexamined
 	for _, peer := range now.Peers {
 		if !peer.Healthy && req.GetQuestion() == api.SurveyQuestion_SURVEY_QUESTION_STOP {
 			resp.Unheard = append(resp.Unheard, uint32(peer.Node))
@@ -169,7 +169,7 @@ func ailments(node ranges.NodeID, now stats.Status) (found []*api.RangeGroup) {
 	add(now.Forked > 0, "has stopped %d replicas that are in conflict with another history of their keys: run 'leasekeeper recover' to see which would go on", now.Forked)
 	add(now.Conflicts > 0, "keeps %d copies in conflicts/ that may have writes which the cluster lacks: 'leasekeeper recover' lists their files, "+
 		"'leasekeeper recover show' prints one, and deleting it discards it", now.Conflicts)
-	add(now.Unsaved > 0, "cannot save %d copies that may have writes which the cluster lacks, so their replicas wait: make room on its disk, as by moving its untraced/ away, or see its log", now.Unsaved)
+	add(now.Unsaved > 0, "cannot save %d copies that may have writes which the cluster lacks, so their replicas wait: make room on its disk, or see its log", now.Unsaved)
 	add(now.Unexamined, "has yet to save the writes that only its set-aside/ may have: keep those files, and see its log if this lasts")
 	add(now.AmongCopies, "waits: %s", now.NotReady)
 	add(now.ClockAstray, "has a clock that disagrees with most of its peers', and is %v from the cluster's time", now.ClockOffset.Round(time.Millisecond))

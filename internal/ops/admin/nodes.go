@@ -179,11 +179,11 @@ func (s *Service) Remaining(ctx context.Context, ref *api.NodeRef) (*api.Remaini
 		resp.Unknown = resp.Unknown || slices.ContainsFunc(c.answers, func(a answer[api.SurveyResponse]) bool { return a.report.GetThinksStaying() })
 	}
 	if own != nil {
-		resp.Conflicts, resp.Untraced, resp.Unsaved = new(own.GetConflicts()), own.GetUntraced(), own.GetUnsaved()
+		resp.Conflicts, resp.Unsaved = new(own.GetConflicts()), own.GetUnsaved()
 	}
 	if node.Gone() && !successor.Decommissioning {
 		heir := c.report(successor.ID)
-		resp.Successor, resp.Untraced, resp.Unsaved = uint32(successor.ID), heir.GetUntraced(), heir == nil || heir.GetUnsaved()
+		resp.Successor, resp.Unsaved = uint32(successor.ID), heir == nil || heir.GetUnsaved()
 	}
 	resp.Unknown = resp.Unknown || resp.Unsaved // So that the commands of earlier releases wait too.
 	return resp, nil

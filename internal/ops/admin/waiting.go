@@ -115,8 +115,6 @@ func (s *Service) confirmOne(ctx context.Context, id uint32) error {
 	switch status.Code(err) {
 	case codes.OK:
 		return nil
-	case codes.Unimplemented:
-		return fmt.Errorf("node %d runs release 0.2, which takes no confirmation", id)
 	case codes.FailedPrecondition:
 		return errors.New(status.Convert(err).Message())
 	default:

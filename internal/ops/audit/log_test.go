@@ -172,7 +172,7 @@ func deletion(who string, i int) Record {
 func TestCommitsThatWaitTogetherShareASync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var syncs atomic.Int64
-		d := &troubledDisk{FS: disk.Observe(vfs.NewMem(), func() { syncs.Add(1) }, func() {}), stalled: make(chan struct{})}
+		d := &troubledDisk{FS: disk.Observe(vfs.NewMem(), func() { syncs.Add(1) }), stalled: make(chan struct{})}
 		l := start(t, d)
 		// The first commit also syncs the new directory.
 		go func() { d.stalled <- struct{}{} }()

@@ -22,12 +22,11 @@ func (ownRelease) GetRequestMetadata(context.Context, ...string) (map[string]str
 	return map[string]string{releaseKey: version.Release}, nil
 }
 
-// refuseOldCommand returns an error with the given code to the commands of 0.2 and 0.3, once the cluster
-// can have revocations and transactions. They send the very same requests, so neither can be refused alone.
+// refuseOldCommand returns an error with the given code to the commands of releases before 0.4.
 //
 // It must not guard Describe: a running follower would go on saving its log, and no revocations.
 func (s *Service) refuseOldCommand(ctx context.Context, code codes.Code) error {
-	if len(metadata.ValueFromIncomingContext(ctx, releaseKey)) > 0 || !s.node.Version.Allows(version.CertificateRevocation) {
+	if len(metadata.ValueFromIncomingContext(ctx, releaseKey)) > 0 {
 		return nil
 	}
 	return status.Errorf(code, "this command is older than the cluster, and could leave out revoked certificates or unfinished transactions: use the program of release %s", version.Release)

@@ -4,12 +4,10 @@ import (
 	"testing"
 
 	"google.golang.org/grpc/codes"
-
-	"tallybrook.example/leasekeeper/internal/base/version"
 )
 
 func TestACommandThatMayDropRevocationsIsRefusedWhereverThereAreAny(t *testing.T) {
-	if NewService(Node{Version: version.NewGate(version.CertificateRevocation.Least())}).refuseOldCommand(t.Context(), codes.NotFound) == nil {
+	if NewService(Node{}).refuseOldCommand(t.Context(), codes.NotFound) == nil {
 		t.Error("a command that names no release is served")
 	}
 }

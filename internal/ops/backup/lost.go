@@ -10,7 +10,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
@@ -36,11 +35,7 @@ func (s *Service) ChangeLoss(ctx context.Context, req *api.Import) (*api.ChangeL
 	if err := s.refuseOldCommand(ctx, codes.FailedPrecondition); err != nil && !req.GetLoss().GetLost() {
 		return nil, err
 	}
-	switch rules, early := s.node.Members.View().Rules, s.node.Version.Require(version.LostKeys); {
-	case early != nil && req.GetLoss().GetLost():
-		return nil, status.Error(codes.FailedPrecondition, early.Error())
-	case early != nil:
-		return nil, coded(early) // Keys are lost only at a later version, of which another node may know.
+	switch rules := s.node.Members.View().Rules; {
 	case req.GetLoss() == nil:
 		return nil, status.Error(codes.InvalidArgument, "the request names no span")
 	case rules.Restore.Unfinished && !req.Loss.Lost:

@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
@@ -32,7 +31,6 @@ type Node struct {
 	Members *membership.Tracker
 	Store   *store.Store
 	Do      system.Do
-	Version *version.Gate
 	// Dir is the data directory, whose free space limits how long pins are kept.
 	FS     vfs.FS
 	Dir    string
@@ -115,9 +113,6 @@ func (s *Service) Load(ctx context.Context, req *api.Import) (*api.LoadResponse,
 		return nil, err
 	}
 	if req.Part != nil {
-		if err := s.node.Version.Require(version.Transactions); err != nil {
-			return nil, status.Error(codes.FailedPrecondition, err.Error())
-		}
 		if _, err := s.run(ctx, &api.Op{Op: &api.Op_Import{Import: &api.Import{Part: req.Part}}}); err != nil {
 			return nil, err
 		}
@@ -156,7 +151,7 @@ func (s *Service) LastLoaded(ctx context.Context, req *api.LastLoadedRequest) (*
 
 // FinishRestore opens this node to clients at once, and the others within a second.
 func (s *Service) FinishRestore(ctx context.Context, req *api.FinishRestoreRequest) (*api.FinishRestoreResponse, error) {
-	if !req.GapsMarked && s.node.Version.Allows(version.LostKeys) {
+	if !req.GapsMarked {
 		return nil, status.Error(codes.FailedPrecondition,
 			"this restore command is older than the nodes, and would let keys that its backup lacks read as absent: finish with the nodes' own program")
 	}

@@ -14,7 +14,7 @@ import (
 
 func TestABackupNeverReachesIntoTheFuture(t *testing.T) {
 	var stored []byte
-	s := NewService(Node{Version: version.NewGate(version.V3), Do: func(_ context.Context, req *api.Request) (*api.Response, error) {
+	s := NewService(Node{Do: func(_ context.Context, req *api.Request) (*api.Response, error) {
 		stored = req.Batch.ThenOps[0].GetPut().GetValue()
 		return &api.Response{Result: &api.BatchResult{Succeeded: true, Results: []*api.OpResult{{}}}}, nil
 	}})

@@ -85,10 +85,6 @@ func (c *Census) barred(id ranges.NodeID) bool {
 	return slices.ContainsFunc(c.Hosts, func(h *Host) bool { return slices.Contains(h.GetBarred(), uint32(id)) })
 }
 
-// MarksLostKeys reports whether a rebuilt range can refuse the keys that no copy has. Until
-// an upgrade from 0.2 is final it cannot, and they read as absent.
-func (c *Census) MarksLostKeys() bool { return slices.ContainsFunc(c.Hosts, (*Host).GetMarksLostKeys) }
-
 // members returns the hosts that have a node ID.
 func (c *Census) members() []*Host {
 	return slices.DeleteFunc(slices.Clone(c.Hosts), func(h *Host) bool { return h.Node() == 0 })

@@ -55,7 +55,6 @@ func newestInOldFiles(t *testing.T, edit func(*api.ListCopiesResponse) error) (s
 	survivor.list = func() (*api.ListCopiesResponse, error) {
 		resp := censusOf([]uint32{4}, []held{{node: 4, id: 9, generation: 1, term: 2, index: 5}}).Hosts[0].ListCopiesResponse
 		resp.ClusterId, resp.View, resp.Barred = "c", view.Encode(), []uint32{1, 2, 3, 5}
-		resp.StartsEpochs = true
 		if survivor.applied.Load() {
 			resp.Applicants = map[uint32]string{3: waiter.addr}
 		}

@@ -32,7 +32,4 @@
 //     the other, even if its epoch is the lower. The other side's writes are kept.
 //   - A disk that reports a sync and then loses the write leaves a log that looks as if it had never
 //     been written. Only a peer can notice.
-//   - If a range forks within one epoch, a last write that no survivor knows to be committed is kept
-//     only if some node learns that the old disk has voted. Only nodes that have --trust-disk heed such
-//     word, so that flag should be given to all nodes or to none.
 package recovery

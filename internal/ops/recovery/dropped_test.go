@@ -20,7 +20,7 @@ func damagedIn(bounds ...int) func(*api.RangeCopy) {
 
 // rebuiltFrom returns the descriptor of the range that one survivor gives, as another node would receive it.
 func rebuiltFrom(t *testing.T, survivor held) *ranges.Descriptor {
-	return ranges.FromProto(planAtNoon(t, true, []uint32{1, 2}, survivor).Ranges[0].Desc.Proto())
+	return ranges.FromProto(planAtNoon(t, []uint32{1, 2}, survivor).Ranges[0].Desc.Proto())
 }
 
 func TestAReturningCopyIsKeptIfItCanReadAKeyThatTheRecoveryDropped(t *testing.T) {

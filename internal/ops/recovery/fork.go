@@ -79,9 +79,6 @@ func (r *round) chooseOne(ctx context.Context) error {
 	err := r.callMembers(func(h *Host, node api.RecoveryClient) error {
 		holder := h == next.Holder.Host
 		_, err := node.Choose(ctx, &api.ChooseRequest{ClusterId: r.View.Cluster, Range: next.Desc.Proto(), Holder: holder, HighestEpoch: r.highestEpoch()})
-		if status.Code(err) == codes.Unimplemented && !holder {
-			return nil // A node of 0.2 gives way by itself.
-		}
 		return err
 	})
 	if err != nil {

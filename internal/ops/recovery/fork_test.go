@@ -19,10 +19,10 @@ func inEarlierEpoch(c *api.RangeCopy) {
 }
 
 // planAtNoon plans for nodes 1 to 5, of which each has one of the copies or none.
-func planAtNoon(t *testing.T, startsEpochs bool, answering []uint32, copies ...held) *Plan {
+func planAtNoon(t *testing.T, answering []uint32, copies ...held) *Plan {
 	t.Helper()
 	c := censusOf(answering, copies)
-	c.Taken, c.Hosts[0].StartsEpochs = noon, startsEpochs
+	c.Taken = noon
 	p, err := NewPlan(c, Options{})
 	if err != nil {
 		t.Fatal(err)
@@ -47,17 +47,10 @@ func TestARebuiltRangeRecordsItsEpochAndWhereItContinuedFrom(t *testing.T) {
 		},
 		"of two histories, the one that is in no file, and no position": {[]held{copyOn(1, 2, 8, nil), copyOn(2, 3, 7, stoppedAtFork)}, 1, ranges.Recovery{Epoch: epoch}},
 	} {
-		r := planAtNoon(t, true, []uint32{1, 2}, tc.copies...).Ranges[0]
+		r := planAtNoon(t, []uint32{1, 2}, tc.copies...).Ranges[0]
 		if r.Source.Host.GetNodeId() != tc.source || !reflect.DeepEqual(r.Desc.Recoveries[0], tc.want) || r.Desc.Generation != uint64(epoch) {
 			t.Errorf("%s: the source is on node %d, and the range is %+v", name, r.Source.Host.GetNodeId(), r.Desc)
 		}
-	}
-}
-
-func TestARecoveryStartsNoEpochBeforeTheUpgradeIsFinal(t *testing.T) {
-	desc := planAtNoon(t, false, []uint32{1, 2}, copyOn(1, 2, 8, nil)).Ranges[0].Desc
-	if len(desc.Recoveries) > 0 || desc.Generation != uint64(noon.UnixMilli()) || countersLeap(desc) != desc.Generation {
-		t.Errorf("0.2 would not have planned %+v", desc)
 	}
 }
 
@@ -88,7 +81,7 @@ func TestWhatIsPlannedForTwoHistories(t *testing.T) {
 		},
 		"the choice has been made": {copies: []held{copyOn(1, 2, 8, overridden), copyOn(2, 3, 9, stoppedAtFork)}},
 	} {
-		p := planAtNoon(t, true, []uint32{1, 2, 3, 4, 5}, tc.copies...)
+		p := planAtNoon(t, []uint32{1, 2, 3, 4, 5}, tc.copies...)
 		var holder uint32
 		if len(p.Choices) > 0 && p.Choices[0].Holder != nil {
 			holder = p.Choices[0].Holder.Host.GetNodeId()

@@ -11,7 +11,7 @@ import (
 func TestARebuiltRangeHasTheRecordsThatAnyCopyHas(t *testing.T) {
 	withoutIDs := func(c *api.RangeCopy) { c.LostRequestIds = true }
 	rebuild := func(second func(*api.RangeCopy)) error {
-		r := planAtNoon(t, true, []uint32{1, 2}, copyOn(1, 2, 5, withoutIDs), copyOn(2, 2, 5, second)).Ranges[0]
+		r := planAtNoon(t, []uint32{1, 2}, copyOn(1, 2, 5, withoutIDs), copyOn(2, 2, 5, second)).Ranges[0]
 		if r.Source.GetLostRequestIds() && len(r.Patches) == 0 {
 			return errors.New("the range starts from a copy that lacks some records, and takes none from the other")
 		}

@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -30,22 +29,19 @@ const clocksAgree = time.Second
 // Those may have been through a recovery that no survivor knows of, and leapt just as far. Only
 // the time tells the two recoveries apart, so no counter begins below it.
 type outset struct {
-	// generation makes caches take the new descriptor for the latest.
-	generation uint64
 	// term makes the range the newest copy in any later recovery.
 	term uint64
 	// revision keeps a condition on a lost write's revision from holding by chance.
 	revision int64
 	// timely is the revision that the time alone gives. No range has reached it, unless a clock is wrong.
 	timely int64
-	// epoch is zero if the cluster may still have nodes of 0.2, which would not keep one.
-	epoch ranges.RecoveryEpoch
+	epoch  ranges.RecoveryEpoch
 }
 
 // outsetAt returns the outset of a range that has no copy.
 func outsetAt(now time.Time) outset {
 	micros := max(now.UnixMicro(), 1)
-	return outset{generation: max(uint64(micros/1000), ranges.GenerationLeap), term: uint64(micros), revision: micros, timely: micros}
+	return outset{term: uint64(micros), revision: micros, timely: micros}
 }
 
 // passRestore raises o above all that a restored cluster can have reached by now, which matters while that is
@@ -61,7 +57,6 @@ func (o *outset) passRestore(r placement.Restore, now time.Time) {
 
 // pass raises o above all that the copy's range can have reached by now. It follows passRestore.
 func (o *outset) pass(held *api.RangeCopy, now time.Time) {
-	o.generation = max(o.generation, held.GetRange().GetGeneration()+ranges.GenerationLeap)
 	o.term = max(o.term, held.GetLast().GetTerm()+termLeap)
 
 	// A leap would take the revision past the start of the next restore or recovery.
@@ -85,31 +80,17 @@ func (c *Census) highestEpoch() (highest uint64) {
 	return highest
 }
 
-// startEpoch follows pass, and gives the recovery an epoch if any node knows that the cluster's
-// version allows it. generation is the highest of any copy. The term, which also starts the
+// startEpoch follows pass, and gives the recovery an epoch.
+// generation is the highest of any copy. The term, which also starts the
 // lease sequence, is the epoch, so that programs can compare the two.
 func (o *outset) startEpoch(c *Census, generation uint64) {
-	if highest := c.highestEpoch(); highest != 0 || slices.ContainsFunc(c.Hosts, (*Host).GetStartsEpochs) {
-		o.epoch = max(ranges.NextRecoveryEpoch(c.Taken, max(generation, highest)), ranges.RecoveryEpoch(o.term))
-		o.term = uint64(o.epoch)
-	}
+	o.epoch = max(ranges.NextRecoveryEpoch(c.Taken, max(generation, c.highestEpoch())), ranges.RecoveryEpoch(o.term))
+	o.term = uint64(o.epoch)
 }
 
-// delay is how long after the census the ranges may start. With no epoch, clients notice a later recovery only by a leap
-// in the term. One that knows nothing of this one has only the time to leap by, so no client may see this term sooner.
-func (o *outset) delay() time.Duration {
-	if o.epoch != 0 {
-		return 0
-	}
-	return termLeap * revisionEvery
-}
-
-// begin gives a range its first generation, and its epoch if the recovery has one. r.Damaged must be final.
+// begin gives a range its epoch. r.Damaged must be final.
 func (o *outset) begin(r *Rebuild) {
 	switch source := r.Source; {
-	case o.epoch == 0:
-		r.Desc.Generation = o.generation
-		return
 	case source == nil:
 		r.Desc.StartEpoch(o.epoch, nil, 0, 0)
 	case r.Forked:

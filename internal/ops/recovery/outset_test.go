@@ -12,6 +12,13 @@ import (
 
 var noon = time.Date(2027, 1, 6, 12, 0, 0, 0, time.UTC)
 
+// generation is where the ranges of the epoch begin.
+func (o outset) generation() uint64 {
+	var desc ranges.Descriptor
+	desc.StartEpoch(o.epoch, nil, 0, 0)
+	return desc.Generation
+}
+
 // recoverAt plans from one survivor of five, which last heard from a holder at the given time.
 func recoverAt(t *testing.T, now time.Time, revision int64, heard time.Time) outset {
 	t.Helper()
@@ -20,7 +27,7 @@ func recoverAt(t *testing.T, now time.Time, revision int64, heard time.Time) out
 	}}})
 	census.Taken = now
 	plan, err := NewPlan(census, Options{})
-	if err != nil || len(plan.Ranges) != 1 || plan.Ranges[0].Desc.Generation != plan.outset.generation {
+	if err != nil || len(plan.Ranges) != 1 || plan.Ranges[0].Desc.Generation != plan.outset.generation() {
 		t.Fatalf("got %+v, %v", plan, err)
 	}
 	return plan.outset
@@ -34,7 +41,7 @@ func TestARecoveryPassesAnEarlierOneThatItsDiskMissed(t *testing.T) {
 		"one that is ahead of the clock": noon.Add(time.Hour).UnixMicro(),
 	} {
 		first, second := recoverAt(t, noon.Add(time.Minute), revision, noon), recoverAt(t, noon.Add(2*time.Minute), revision, noon)
-		if second.revision <= first.revision+60*100_000 || second.term <= first.term+60 || second.generation <= first.generation+60*4 {
+		if second.revision <= first.revision+60*100_000 || second.term <= first.term+60 || second.generation() <= first.generation()+60*4 {
 			t.Errorf("%s: the first begins at %+v, and the second at %+v", name, first, second)
 		}
 	}
@@ -53,7 +60,7 @@ func TestARecoveryTakesNoRevisionPastTheClock(t *testing.T) {
 func TestARecoveryLeapsIfItsClockIsBehind(t *testing.T) {
 	reached := noon.Add(-time.Minute).UnixMicro()
 	for _, now := range []time.Time{noon.Add(-time.Hour), time.Unix(0, 0)} {
-		if got := recoverAt(t, now, reached, noon); got.revision < reached+revisionLeap || got.term < 7+termLeap || got.generation < 3+ranges.GenerationLeap {
+		if got := recoverAt(t, now, reached, noon); got.revision < reached+revisionLeap || got.term < 7+termLeap || got.generation() < 3+ranges.GenerationLeap {
 			t.Errorf("at %v it begins at %+v", now, got)
 		}
 	}

@@ -42,9 +42,6 @@ type Plan struct {
 	Choices []*Choice
 	// Missing lists users' keys that have no copy, unless they are among Ranges.
 	Missing []keys.Span
-	// Postponed has the ranges that would lose keys, while the cluster's version cannot mark them as lost.
-	// They stay unavailable, since an account among those keys would read as empty and take its old posts again.
-	Postponed []keys.Span
 	// Unproved lists the rebooted nodes for which ranges wait that have kept a majority.
 	Unproved []uint32
 
@@ -137,13 +134,6 @@ func NewPlan(c *Census, opts Options) (*Plan, error) {
 			p.Silent = append(p.Silent, node)
 		}
 	}
-	p.Ranges = slices.DeleteFunc(p.Ranges, func(r *Rebuild) bool {
-		postponed := len(r.dropped()) > 0 && !c.MarksLostKeys() && len(c.members()) > 0
-		if postponed {
-			p.Postponed = append(p.Postponed, r.Desc.Span)
-		}
-		return postponed
-	})
 	if !opts.AbandonOldFiles {
 		p.Absent = c.absentApplicants()
 	}

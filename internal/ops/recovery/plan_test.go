@@ -46,7 +46,7 @@ func censusOf(answering []uint32, copies []held) *Census {
 	}
 	for _, id := range answering {
 		system := held{id: 1, generation: 1, edit: func(c *api.RangeCopy) { c.Range.Space, c.Serving = api.Space_SPACE_SYSTEM, true }}
-		h := &Host{ListCopiesResponse: &api.ListCopiesResponse{NodeId: id, MarksLostKeys: true, Copies: []*api.RangeCopy{system.proto()}}}
+		h := &Host{ListCopiesResponse: &api.ListCopiesResponse{NodeId: id, Copies: []*api.RangeCopy{system.proto()}}}
 		for _, each := range copies {
 			if each.node == id {
 				h.Copies = append(h.Copies, each.proto())
@@ -177,7 +177,7 @@ func TestAPlanPromisesEveryWriteOnlyIfAMajorityIsProvedCurrent(t *testing.T) {
 				held.LostRequestIds, held.Stranded, held.ProvedCurrent = true, true, !slices.Contains(c.rebooted, node)
 			}))
 		}
-		if got := planAtNoon(t, true, c.answering, copies...).Ranges[0].Complete; got != c.complete {
+		if got := planAtNoon(t, c.answering, copies...).Ranges[0].Complete; got != c.complete {
 			t.Errorf("%s: complete is %t", name, got)
 		}
 	}
@@ -397,22 +397,5 @@ func TestADecommissionedNodeVotesOnlyIfItMust(t *testing.T) {
 		if plan, err := NewPlan(census, Options{}); err != nil || !strings.HasSuffix(summary(plan), c.want) {
 			t.Errorf("when %s: got %q and %v, want it %s", name, summary(plan), err, c.want)
 		}
-	}
-}
-
-func TestNoRangeLosesKeysUntilTheyCanBeMarked(t *testing.T) {
-	damaged := held{node: 1, id: 9, generation: 2, end: "m", term: 2, index: 5, edit: func(c *api.RangeCopy) {
-		c.Damaged = []*api.KeySpan{{Start: []byte("a"), End: []byte("b")}}
-	}}
-	census := censusOf([]uint32{1, 2}, []held{damaged, {node: 1, id: 10, generation: 3, start: "m", end: "t", term: 2, index: 5}})
-	for _, h := range census.Hosts {
-		h.MarksLostKeys = false
-	}
-	plan, err := NewPlan(census, Options{CreateEmpty: true})
-	if err != nil {
-		t.Fatal(err)
-	}
-	if got := fmt.Sprint(summary(plan), ", not ", plan.Postponed); got != `10 ["m", "t") on 1 2, not [["", "m") ["t", end)]` {
-		t.Errorf("the plan rebuilds %s", got)
 	}
 }

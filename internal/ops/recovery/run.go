@@ -253,7 +253,7 @@ func (r *round) rebuild(ctx context.Context) error {
 		case next.CatchingUp:
 			postponed = fmt.Sprintf(", and waiting for node %d to catch up with a split of range %d", next.Source.Host.Node(), next.Source.GetApplied().GetId())
 		default:
-			rebuilt := &api.RebuiltRange{Range: next.Desc.Proto(), Term: r.outset.term, Revision: r.outset.revision, MarkLostKeys: r.MarksLostKeys()}
+			rebuilt := &api.RebuiltRange{Range: next.Desc.Proto(), Term: r.outset.term, Revision: r.outset.revision}
 			if next.Source != nil {
 				rebuilt.Source = next.Source.RangeCopy
 			}
@@ -263,9 +263,6 @@ func (r *round) rebuild(ctx context.Context) error {
 	}
 	view := r.View.Encode()
 	for _, prepare := range []bool{true, false} {
-		if !prepare && len(work) > 0 && !system.Pause(ctx, time.Until(r.Taken.Add(r.outset.delay()))) {
-			return context.Cause(ctx)
-		}
 		err := r.callMembers(func(h *Host, node api.RecoveryClient) error {
 			for some := range slices.Chunk(work[h.Node()], perCall) {
 				req := &api.RebuildRequest{ClusterId: r.View.Cluster, Ranges: some, View: view, LastRangeId: uint64(r.lastRange), Prepare: prepare}

@@ -137,8 +137,8 @@ func (m *Member) describe(ctx context.Context, view *membership.View, resp *api.
 	resp.NodeId, resp.Copies, resp.Tombstones = uint32(m.Node), append(resp.Copies, found.Copies...), map[uint64]uint32{}
 	resp.LogStarts, resp.Unproved, resp.DiskFull = found.LogStarts, found.Unproved, m.Store.Monitor.Status().DiskFull
 	resp.Confirmed = found.Confirmed
-	resp.HeardMillisAgo, resp.MarksLostKeys = found.HeardMillisAgo, found.MarksLostKeys
-	resp.StartsEpochs, resp.HighestEpoch = found.StartsEpochs, uint64(found.Epoch)
+	resp.HeardMillisAgo, resp.HighestEpoch = found.HeardMillisAgo, uint64(found.Epoch)
+	resp.MarksLostKeys, resp.StartsEpochs = true, true // Release 0.4's command asks.
 	for id, through := range found.Tombstones {
 		resp.Tombstones[uint64(id)] = uint32(through)
 	}
@@ -292,7 +292,7 @@ func checkPlanned(desc *ranges.Descriptor) error {
 
 func rebuilding(r *api.RebuiltRange, view *membership.View, lastRange ranges.ID) (rebuild.Range, error) {
 	desc := ranges.FromProto(r.GetRange())
-	b := rebuild.Range{Desc: desc, Source: r.GetSource(), Term: r.GetTerm(), Revision: r.GetRevision(), MarkLost: r.GetMarkLostKeys()}
+	b := rebuild.Range{Desc: desc, Source: r.GetSource(), Term: r.GetTerm(), Revision: r.GetRevision()}
 	if err := checkPlanned(desc); err != nil || !desc.System() {
 		return b, err
 	}

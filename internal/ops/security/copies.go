@@ -7,7 +7,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 )
@@ -27,7 +26,7 @@ func (s *Service) CopyRecords(ctx context.Context) {
 		records, err := s.cfg.Local.Log.Uncopied(ctx)
 		for page := range slices.Chunk(records, maxCopied) {
 			takers := map[ranges.NodeID]bool{}
-			for !s.cfg.Version.Allows(version.AuditCopies) || !s.copyPage(ctx, page, takers, silentAt) {
+			for !s.copyPage(ctx, page, takers, silentAt) {
 				if !system.Pause(ctx, time.Second) {
 					return
 				}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 )
@@ -22,14 +21,9 @@ const (
 	peersAsked = 4
 )
 
-// mayHaveRevoked goes by the floor, since a node may have been away while the cluster's version rose to it.
-func mayHaveRevoked(cluster *version.Gate) bool {
-	return cluster.Stage().Floor >= version.CertificateRevocation.Least()
-}
-
 // Informed reports whether the node may serve callers. One that has been away must first hear what was revoked meanwhile.
-func (l *Local) Informed(cluster *version.Gate) bool {
-	return l.informed.Load() || l.keyring == nil || !mayHaveRevoked(cluster)
+func (l *Local) Informed() bool {
+	return l.informed.Load() || l.keyring == nil
 }
 
 // Follow keeps the node's list current until ctx ends.
@@ -42,8 +36,6 @@ func (s *Service) Follow(ctx context.Context) {
 	defer s.cfg.Local.DiskProved.Store(false)
 	for pause := time.Duration(0); system.Pause(ctx, pause); {
 		switch {
-		case !mayHaveRevoked(s.cfg.Version):
-			informed.Store(true)
 		case !informed.Load():
 			informed.Store(s.catchUp(ctx))
 		case !s.readRange(ctx):

@@ -12,7 +12,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/rules/auth"
@@ -42,7 +41,7 @@ func firstOfNine(do system.Do, informed, starting int) (*Service, []*Local) {
 		peers[i].informed.Store(i < informed)
 	}
 	return New(Config{
-		Node: 1, Local: NewLocal(nil, nil), Nodes: func() []membership.Node { return nodes }, Do: do, Version: version.NewGate(version.Latest),
+		Node: 1, Local: NewLocal(nil, nil), Nodes: func() []membership.Node { return nodes }, Do: do,
 		Conn: func(id ranges.NodeID) (grpc.ClientConnInterface, error) {
 			if int(id-2) >= len(peers) {
 				return nil, errors.New("cut off")

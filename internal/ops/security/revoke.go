@@ -11,7 +11,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/rules/auth"
 )
@@ -52,7 +51,7 @@ func (s *Service) Known() []*api.RevokedKey { return s.cfg.Local.Revocations.Kno
 
 // Current returns the revoked keys, and whether they are sure to include all that were revoked before the call.
 func (s *Service) Current(ctx context.Context) (keys []*api.RevokedKey, fresh bool) {
-	fresh = !mayHaveRevoked(s.cfg.Version) || s.readRange(ctx)
+	fresh = s.readRange(ctx)
 	return s.Known(), fresh
 }
 
@@ -63,10 +62,6 @@ func (s *Service) ListRevoked(ctx context.Context, _ *api.ListRevokedRequest) (*
 }
 
 func (s *Service) revoke(ctx context.Context, keys list) (*api.RevokeResponse, error) {
-	if !s.cfg.Version.Allows(version.CertificateRevocation) {
-		tooEarly := &version.TooEarlyError{Feature: version.CertificateRevocation, Active: s.cfg.Version.Active()}
-		return nil, status.Error(codes.FailedPrecondition, tooEarly.Error())
-	}
 	if err := s.checkUnused(ctx, keys); err != nil {
 		return nil, err
 	}
@@ -92,8 +87,7 @@ func (s *Service) revoke(ctx context.Context, keys list) (*api.RevokeResponse, e
 	nodes := s.members()
 	told := newMajority(nodes)
 	resp.Silent = shareRevoked.askAll(ctx, s, nodes, &api.RevokedKeys{Keys: s.Known()}, func(node membership.Node, answer *api.ShareRevokedResponse) {
-		// A node of release 0.3 saves the list too, but does not say when it has.
-		if answer.Saved || s.cfg.Version.Active() < version.V4 {
+		if answer.Saved {
 			told.count(node)
 		}
 	})

@@ -15,7 +15,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/ops/audit"
@@ -36,10 +35,9 @@ type Config struct {
 	Node  ranges.NodeID
 	Local *Local
 	// Nodes returns the cluster's nodes, as far as this one knows. It must not wait.
-	Nodes   func() []membership.Node
-	Conn    func(ranges.NodeID) (grpc.ClientConnInterface, error)
-	Do      system.Do
-	Version *version.Gate
+	Nodes func() []membership.Node
+	Conn  func(ranges.NodeID) (grpc.ClientConnInterface, error)
+	Do    system.Do
 	// OnCurrent is called again and again while the node is informed, and its disk has the list.
 	OnCurrent func()
 }
@@ -100,7 +98,7 @@ func (q question[Req, Resp]) askAll(ctx context.Context, s *Service, nodes []mem
 			defer mu.Unlock()
 			why := status.Convert(err).Message()
 			if status.Code(err) == codes.Unimplemented {
-				why = "it is starting, or runs release " + version.V2.Release()
+				why = "it is starting"
 			}
 			if err == nil {
 				take(node, resp)

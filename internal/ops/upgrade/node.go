@@ -9,7 +9,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/version"
-	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 // Local is a node's own part in an upgrade.
@@ -18,12 +17,10 @@ type Local struct {
 	Gate *version.Gate
 	// Raise makes a stage durable, and then merges it into Gate.
 	Raise func(version.Stage) error
-	// Reports is the store's.
-	Reports func(done func([]stats.Report))
 }
 
 // Advance implements api.UpgradeLocalServer.
-func (l Local) Advance(ctx context.Context, to *api.UpgradeStage) (*api.UpgradeStage, error) {
+func (l Local) Advance(_ context.Context, to *api.UpgradeStage) (*api.UpgradeStage, error) {
 	// Merging would lower such a stage to this program's latest, which may not be final either.
 	if wanted := version.Cluster(max(to.GetFloor(), to.GetActive())); wanted > version.Latest {
 		return nil, status.Errorf(codes.FailedPrecondition, "it runs release %s, which does not speak version %d", version.Release, wanted)
@@ -33,30 +30,7 @@ func (l Local) Advance(ctx context.Context, to *api.UpgradeStage) (*api.UpgradeS
 	}
 	stage := stageToProto(l.Gate.Stage())
 	stage.Latest = uint32(version.Latest)
-	var err error
-	if l.Gate.Allows(version.IncarnationProofs) {
-		stage.UnnamedReplicas, err = l.countUnnamed(ctx)
-	}
-	return stage, err
-}
-
-func (l Local) countUnnamed(ctx context.Context) (count uint32, _ error) {
-	reported := make(chan []stats.Report, 1)
-	l.Reports(func(reports []stats.Report) { reported <- reports })
-	select {
-	case <-ctx.Done():
-		return 0, status.FromContextError(ctx.Err()).Err()
-	case reports := <-reported:
-		if reports == nil {
-			return 0, status.Error(codes.Unavailable, "it is stopping")
-		}
-		for _, r := range reports {
-			if r.TrustsAny {
-				count++
-			}
-		}
-		return count, nil
-	}
+	return stage, nil
 }
 
 func stageToProto(s version.Stage) *api.UpgradeStage {
@@ -65,7 +39,6 @@ func stageToProto(s version.Stage) *api.UpgradeStage {
 
 // Node is how the service reaches one node.
 type Node struct {
-	// Advance fails with codes.Unimplemented at a node of release 0.2.
 	Advance func(context.Context, *api.UpgradeStage) (*api.UpgradeStage, error)
 	Pulse   func(context.Context, *api.PulseRequest) (*api.PulseResponse, error)
 }

@@ -11,23 +11,14 @@ import (
 // answer is what one node has said of itself.
 type answer struct {
 	node membership.Node
-	// vitals is nil if the node does not answer, and silence then says why.
+	// vitals and stage are nil if the node does not answer, and silence then says why.
 	vitals  *api.NodeVitals
+	stage   *api.UpgradeStage
 	silence string
-	// stage is nil if the node does not answer, or runs release 0.2.
-	stage *api.UpgradeStage
 }
 
 // latest returns the latest version of the node's program, or 0 if the node does not answer.
-func (a answer) latest() version.Cluster {
-	switch {
-	case a.vitals == nil:
-		return 0
-	case a.stage == nil:
-		return version.V2
-	}
-	return max(version.Cluster(a.stage.GetLatest()), version.V3)
-}
+func (a answer) latest() version.Cluster { return version.Cluster(a.stage.GetLatest()) }
 
 // blocker returns why the node keeps the upgrade from being finalized, or "".
 //
@@ -47,21 +38,13 @@ func (a answer) blocker() string {
 	return ""
 }
 
-// program names what the node runs. Release 0.2 gives only its build.
-func (a answer) program() string {
-	if a.latest() == version.V2 {
-		return fmt.Sprintf("%s (%s)", a.latest().Release(), a.vitals.GetVersion())
-	}
-	return a.vitals.GetVersion()
-}
-
 // summarize makes a report of the nodes' answers and the stored version. One node that knows of a
 // version proves that the cluster has reached it, whatever is stored.
 func summarize(answers []answer, stored version.Cluster) *api.UpgradeReport {
 	report := &api.UpgradeReport{Version: uint32(stored), Target: uint32(version.Latest)}
 	for _, a := range answers {
 		report.Nodes = append(report.Nodes, &api.UpgradeNode{
-			Id: uint32(a.node.ID), Addr: a.node.Addr, Program: a.program(), Stage: a.stage, Error: a.silence, Decommissioning: a.node.Decommissioning,
+			Id: uint32(a.node.ID), Addr: a.node.Addr, Program: a.vitals.GetVersion(), Stage: a.stage, Error: a.silence, Decommissioning: a.node.Decommissioning,
 		})
 		report.Version = max(report.Version, a.stage.GetActive())
 		report.Begun = report.Begun || a.stage.GetFloor() >= report.Target
@@ -71,24 +54,6 @@ func summarize(answers []answer, stored version.Cluster) *api.UpgradeReport {
 	}
 	if report.Version >= report.Target {
 		report.Begun, report.Blockers = true, nil
-		for _, a := range answers {
-			if count := a.stage.GetUnnamedReplicas(); count > 0 {
-				report.Blockers = append(report.Blockers, fmt.Sprintf(
-					"%d replicas on node %d would not yet notice a restored disk: that ends once their leaseholders have heard from every voter", count, a.node.ID))
-			}
-		}
-	}
-	return report
-}
-
-// conclude is summarize for a call that has stored the new version. Such a call also needs to hear
-// from every member, since one that is silent may not have learned its voters' incarnations.
-func conclude(answers []answer) *api.UpgradeReport {
-	report := summarize(answers, version.Latest)
-	for _, a := range answers {
-		if blocker := a.blocker(); blocker != "" {
-			report.Blockers = append(report.Blockers, blocker)
-		}
 	}
 	return report
 }

@@ -1,6 +1,6 @@
 // Package upgrade finalizes a rolling upgrade, and reports how far one has come.
 //
-// Finalizing takes five steps. Each is safe to repeat, and a crash after any of them leaves
+// Finalizing takes four steps. Each is safe to repeat, and a crash after any of them leaves
 // a cluster that serves and that the same call can finish.
 //
 //  1. Check that every member runs this release. Nothing has changed if one does not.
@@ -9,8 +9,6 @@
 //  3. Store the new version, provided that the list of nodes is the one that was checked.
 //     This is the moment at which the cluster has the new version.
 //  4. Tell every member. One that misses this reads the version, or hears it from a peer.
-//  5. Check that every replica has learned the incarnation of each of its voters, which the
-//     leaseholders log by themselves. Only then is the cluster safe from a restored disk.
 package upgrade
 
 import (
@@ -83,7 +81,7 @@ func (s *Service) Finalize(ctx context.Context, _ *api.FinalizeRequest) (*api.Up
 		case err != nil:
 			return nil, unfinished(err)
 		case unchanged:
-			return conclude(s.advanceAll(ctx, view, version.At(version.Latest))), nil
+			return summarize(s.advanceAll(ctx, view, version.At(version.Latest)), version.Latest), nil
 		}
 	}
 }
@@ -141,9 +139,6 @@ func (s *Service) advance(ctx context.Context, node membership.Node, to version.
 	if err != nil {
 		return answer{}, err
 	}
-	a := answer{node: node, vitals: pulse.GetVitals()}
-	if a.stage, err = peer.Advance(ctx, stageToProto(to)); status.Code(err) == codes.Unimplemented {
-		return a, nil
-	}
-	return a, err
+	stage, err := peer.Advance(ctx, stageToProto(to))
+	return answer{node: node, vitals: pulse.GetVitals(), stage: stage}, err
 }

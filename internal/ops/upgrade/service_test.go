@@ -16,7 +16,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
-	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 var errCrashed = errors.New("the process has crashed")
@@ -27,10 +26,6 @@ type machine struct {
 	previous, down bool
 	replicas       uint64
 	gate           *version.Gate
-	// unnamed means that its replica lacks a voter's name.
-	unnamed bool
-	// third means that it runs release 0.3, where previous is release 0.2.
-	third bool
 }
 
 // cluster is the nodes and their liveness range.
@@ -47,7 +42,7 @@ type cluster struct {
 }
 
 func newCluster(t *testing.T) *cluster {
-	c := &cluster{t: t, stored: version.V2}
+	c := &cluster{t: t, stored: version.Oldest}
 	for range 5 {
 		c.add()
 	}
@@ -56,7 +51,7 @@ func newCluster(t *testing.T) *cluster {
 
 func (c *cluster) add() *machine {
 	c.list++
-	m := &machine{record: membership.Node{ID: ranges.NodeID(c.list), Version: c.list}, replicas: 1, gate: version.NewGate(version.V2)}
+	m := &machine{record: membership.Node{ID: ranges.NodeID(c.list), Version: c.list}, replicas: 1, gate: version.NewGate(version.Oldest)}
 	c.machines = append(c.machines, m)
 	return m
 }
@@ -120,19 +115,16 @@ func (c *cluster) reach(id ranges.NodeID) (Node, error) {
 			return nil
 		}
 		return c.write(func() { m.gate.Advance(to) })
-	}, Reports: func(done func([]stats.Report)) { done([]stats.Report{{TrustsAny: m.unnamed}}) }}
+	}}
 	node := Node{Advance: local.Advance, Pulse: func(context.Context, *api.PulseRequest) (*api.PulseResponse, error) {
 		return &api.PulseResponse{Vitals: &api.NodeVitals{Replicas: m.replicas, Version: "build"}}, nil
 	}}
 	if m.previous {
-		node.Advance = api.UnimplementedUpgradeLocalServer{}.Advance
-	}
-	if m.third {
 		node.Advance = func(_ context.Context, to *api.UpgradeStage) (*api.UpgradeStage, error) {
-			if to.GetFloor() > 3 {
-				return nil, status.Error(codes.FailedPrecondition, "it runs release 0.3")
+			if to.GetFloor() > 4 {
+				return nil, status.Error(codes.FailedPrecondition, "it runs release 0.4")
 			}
-			return stageToProto(m.gate.Stage()), nil
+			return &api.UpgradeStage{Floor: 4, Active: 4, Latest: 4}, nil
 		}
 	}
 	return node, nil
@@ -150,17 +142,14 @@ func TestWhichNodesBlockFinalizing(t *testing.T) {
 		blocker string
 	}{
 		{"none", func(*machine) {}, ""},
-		{"the previous release", func(m *machine) { m.previous = true }, "node 3 runs release 0.2: restart it on release 0.5"},
-		{"release 0.3", func(m *machine) { m.third = true }, "node 3 runs release 0.3: restart it on release 0.5"},
-		{"release 0.3, leaving", func(m *machine) { m.third, m.record.Marks = true, leaving }, "runs release 0.3, and still has replicas"},
-		{"release 0.3, having left", func(m *machine) { m.third, m.record.Marks, m.replicas = true, leaving, 0 }, ""},
+		{"release 0.4", func(m *machine) { m.previous = true }, "node 3 runs release 0.4: restart it on release 0.5"},
+		{"release 0.4, leaving", func(m *machine) { m.previous, m.record.Marks = true, leaving }, "runs release 0.4, and still has replicas"},
+		{"release 0.4, having left", func(m *machine) { m.previous, m.record.Marks, m.replicas = true, leaving, 0 }, ""},
 		{"the previous release with no replicas", func(m *machine) { m.previous, m.replicas = true, 0 }, "restart it"},
 		{"down", func(m *machine) { m.down = true }, "node 3 does not answer"},
 		{"down and drained", func(m *machine) { m.down, m.record.Draining = true, true }, "node 3 does not answer"},
 		{"down and decommissioned", func(m *machine) { m.down, m.record.Marks = true, leaving }, ""},
 		{"down and replaced", func(m *machine) { m.down, m.record.ReplacedBy = true, 4 }, ""},
-		{"the previous release, leaving", func(m *machine) { m.previous, m.record.Marks = true, leaving }, "still has replicas"},
-		{"the previous release, having left", func(m *machine) { m.previous, m.record.Marks, m.replicas = true, leaving, 0 }, ""},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			c := newCluster(t)
@@ -170,7 +159,7 @@ func TestWhichNodesBlockFinalizing(t *testing.T) {
 				t.Fatal(err)
 			}
 			blocked, said := test.blocker != "", strings.Join(report.Blockers, "\n")
-			if !strings.Contains(said, test.blocker) || blocked != (said != "") || blocked != (report.Version == 2) {
+			if !strings.Contains(said, test.blocker) || blocked != (said != "") || blocked != (report.Version == 4) {
 				t.Errorf("the report is %v", report)
 			}
 			if blocked && (c.events > 0 || report.Begun) {
@@ -206,7 +195,7 @@ func TestANodeThatJoinsDuringFinalizingIsCheckedToo(t *testing.T) {
 		c := newCluster(t)
 		c.beforeStore = func() { c.add().previous = previous }
 		report, err := c.finalize()
-		if err != nil || len(report.Nodes) != 6 || (c.stored == version.V2) != previous || !report.Begun {
+		if err != nil || len(report.Nodes) != 6 || (c.stored == version.Oldest) != previous || !report.Begun {
 			t.Errorf("with a newcomer on the previous release %t, the report is %v, %v", previous, report, err)
 		}
 	}
@@ -229,23 +218,4 @@ func TestANodeRefusesAStageThatItDoesNotSpeak(t *testing.T) {
 	if got, err := node.Advance(t.Context(), &api.UpgradeStage{Floor: uint32(version.Latest) + 1}); status.Code(err) != codes.FailedPrecondition {
 		t.Errorf("got %v, %v", got, err)
 	}
-}
-
-// A voter that failed at the moment of finalizing could otherwise be restored unnoticed, however much later.
-func TestAnUpgradeIsNotFinalUntilEveryReplicaKnowsItsVoters(t *testing.T) {
-	c := newCluster(t)
-	c.machines[1].unnamed = true
-	c.beforeStore = func() { c.machines[4].down = true }
-	expect := func(want ...string) {
-		t.Helper()
-		report, err := c.finalize()
-		if err != nil || report.Version != uint32(version.Latest) || !slices.EqualFunc(report.Blockers, want, strings.Contains) {
-			t.Errorf("the report is %v, %v", report, err)
-		}
-	}
-	expect("1 replicas on node 2", "node 5 does not answer")
-	c.machines[1].unnamed = false
-	expect("node 5 does not answer")
-	c.machines[4].down = false
-	expect()
 }

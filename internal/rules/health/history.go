@@ -67,27 +67,12 @@ func (p Party) Trusts(other Party) bool {
 	return covered
 }
 
-// CannotJudge reports whether other has started so often since p saw it that its history no longer reaches that far.
-// It may have lost those writes, and since have written as many.
-func (p Party) CannotJudge(other Party) bool {
-	return len(other.History) >= maxStarts && p.Saw.Process != 0 && p.Saw.Process < other.History[0].Process
-}
-
 // ProvesOld reports whether other must stop being its node. A process that other
 // never ran is proof only on the word of a peer that other trusts. Otherwise the
 // nodes of a copied cluster would each prove the originals old.
 func (p Party) ProvesOld(other Party) bool {
 	covered, own := other.History.covers(p.Saw)
 	return !covered && (own || other.Trusts(p))
-}
-
-// MisledBy reports whether other has taken part in p's cluster since it lost writes that p
-// saw. Majorities that counted it may then have gone on without those writes.
-func (p Party) MisledBy(other Party) bool {
-	// Each start but the running one is in the history because it wrote.
-	n := len(other.History)
-	tookPart := other.Voting || n > 1 && other.History[n-2].Process > p.Saw.Process
-	return tookPart && p.Saw != ranges.Barred && !p.Trusts(other) && other.Trusts(p)
 }
 
 // NextHighWater returns what a peer remembers of a node, given what it remembered and the

@@ -35,26 +35,6 @@ func TestWhatAWitnessProves(t *testing.T) {
 	}
 }
 
-func TestOnlyAnOldDirectoryThatTookPartHasMisledAnyone(t *testing.T) {
-	saw := ranges.HighWater{Process: 10, Position: 201}
-	for _, c := range []struct {
-		name   string
-		saw    ranges.HighWater
-		old    Party
-		misled bool
-	}{
-		{"it has just started", saw, Party{History: History{{10, 100}, {20, 200}}}, false},
-		{"it votes", saw, Party{History: History{{10, 100}, {20, 200}}, Voting: true}, true},
-		{"it voted before its last restart", saw, Party{History: History{{10, 100}, {20, 200}, {30, 300}}}, true},
-		{"it has lost nothing", saw, Party{History: History{{10, 100}, {20, 201}}, Voting: true}, false},
-		{"it was barred", ranges.Barred, Party{History: History{{10, 100}}, Voting: true}, false},
-	} {
-		if got := (Party{History: History{{1, 0}}, Saw: c.saw}).MisledBy(c.old); got != c.misled {
-			t.Errorf("%s: got %t", c.name, got)
-		}
-	}
-}
-
 func TestAHistoryIsBoundedAndOutlastsACrashLoop(t *testing.T) {
 	h := History{{1, 0}}
 	for process := range ranges.ProcessID(100) {

@@ -35,21 +35,18 @@ const firstBit Incarnation = 1
 // First reports whether the node has had no earlier incarnation.
 func (i Incarnation) First() bool { return i&firstBit != 0 }
 
-// Claim is what a node says of its own disk. A node of release 0.2 makes the zero Claim.
+// Claim is what a node says of its own disk.
 type Claim struct {
 	Incarnation Incarnation
-	// Trusted means that the operator has promised that the disk is never restored.
+	// Trusted is never sent. The replica that counts sets it, when it takes the node to be proved whatever its name.
 	Trusted bool
 	// Confirmed means that the operator has said that the disk was not restored before this incarnation.
 	Confirmed bool
 	// Copy means that the node's directory is known to be a copy.
 	Copy bool
-	// Finalizing means that this incarnation took part in finalizing an upgrade, and so began before any node knew
-	// the upgrade to be final. Release 0.3 cannot read such a claim.
-	Finalizing bool
 }
 
-// These share the last byte of an encoded claim.
+// These share the last byte of an encoded claim. Only release 0.4 sets finalizingBit.
 const (
 	copyBit uint8 = 1 << iota
 	finalizingBit
@@ -57,13 +54,10 @@ const (
 
 // Append encodes c at the end of buf.
 func (c Claim) Append(buf []byte) []byte {
-	buf = wire.AppendBool(wire.Append(buf, c.Incarnation), c.Trusted)
+	buf = wire.AppendBool(wire.Append(buf, c.Incarnation), false)
 	var bits uint8
 	if c.Copy {
 		bits |= copyBit
-	}
-	if c.Finalizing {
-		bits |= finalizingBit
 	}
 	return wire.Append(wire.AppendBool(buf, c.Confirmed), bits)
 }
@@ -71,11 +65,12 @@ func (c Claim) Append(buf []byte) []byte {
 // ReadClaim is the inverse of Claim.Append.
 func ReadClaim(r *wire.Reader) (c Claim) {
 	wire.Read(r, &c.Incarnation)
-	c.Trusted, c.Confirmed = r.Bool(), r.Bool()
+	r.Bool() // Release 0.4 says here that it has --trust-disk, which proves nothing.
+	c.Confirmed = r.Bool()
 	var bits uint8
 	if wire.Read(r, &bits); bits > copyBit|finalizingBit {
 		r.Fail()
 	}
-	c.Copy, c.Finalizing = bits&copyBit != 0, bits&finalizingBit != 0
+	c.Copy = bits&copyBit != 0
 	return c
 }

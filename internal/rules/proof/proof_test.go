@@ -84,12 +84,10 @@ func TestWhoCountsAndWhoNeedsAName(t *testing.T) {
 		{"the log names a successor, and then it again", named, Claim{Incarnation: second}, []Name{{1, third}, {1, second}}, Unproved, false},
 		{"the log names another replica", named, Claim{Incarnation: second}, []Name{{2, third}}, Proved, false},
 		{"a known copy", named, Claim{Incarnation: third, Copy: true}, nil, Copied, true},
-		{"a trusted disk", named, Claim{Incarnation: third, Trusted: true}, nil, Proved, true},
+		{"one that the caller counts in any case", named, Claim{Incarnation: third, Trusted: true}, nil, Proved, true},
 		{"a confirmed disk is for the caller to judge", named, Claim{Incarnation: third, Confirmed: true}, nil, Unproved, true},
-		{"a node of release 0.2", upgraded, Claim{}, nil, Proved, false},
-		{"an upgraded range that has no names yet", upgraded, Claim{Incarnation: second}, nil, Proved, true},
-		{"it goes on counting while its first name commits", upgraded, Claim{Incarnation: second}, []Name{{1, second}}, Proved, false},
-		{"it reboots meanwhile", upgraded, Claim{Incarnation: third}, []Name{{1, second}}, Unproved, true},
+		{"a migrated range that has no names yet", upgraded, Claim{Incarnation: second}, nil, Unproved, true},
+		{"it reboots while its first name commits", upgraded, Claim{Incarnation: third}, []Name{{1, second}}, Unproved, true},
 		{"a node whose claim is not known", strict, Claim{}, nil, Unproved, false},
 	} {
 		if got, lacks := c.roll.Weigh(1, c.claim, c.pending), c.roll.Lacks(ranges.Replica{ID: 1}, c.claim.Incarnation, c.pending); got != c.want || lacks != c.lacks {
@@ -113,7 +111,14 @@ func TestARebuiltRangeKeepsItsNodesNames(t *testing.T) {
 		t.Errorf("the roll is %+v", roll)
 	}
 	if roll := (Roll{}).Carry(old, next); roll != (Roll{}) {
-		t.Errorf("before the upgrade is final, the roll is %+v", roll)
+		t.Errorf("with no names, the roll is %+v", roll)
+	}
+}
+
+func TestATrustedDiskOfThePreviousReleaseProvesNothing(t *testing.T) {
+	r := wire.NewReader(append(wire.Append(nil, second), 1, 0, finalizingBit))
+	if got := ReadClaim(&r); got != (Claim{Incarnation: second}) || r.Err() != nil {
+		t.Errorf("the claim reads as %+v, with error %v", got, r.Err())
 	}
 }
 

@@ -15,11 +15,10 @@ type Name struct {
 }
 
 // Roll has the latest name that a range has committed for each of its replicas. It is part of
-// the range's replicated state, and can be copied and compared. A range that release 0.2
-// created starts with the zero Roll.
+// the range's replicated state, and can be copied and compared. A replica without a name
+// counts only in its node's first incarnation.
 type Roll struct {
-	// Strict means that a replica without a name counts only in its node's first incarnation.
-	// Otherwise it counts in any, as it did in release 0.2, so an upgrade interrupts nothing.
+	// Strict is false in a range from release 0.2, which names even its first voters' first incarnations.
 	Strict bool
 	// names is a list of encoded names. It is a string so that copies of a Roll can share it.
 	names string
@@ -100,7 +99,7 @@ func (r Roll) With(names []Name, desc *ranges.Descriptor) Roll {
 // Carry returns the roll of a range that is rebuilt as next, from a copy of the range old. An incarnation that
 // was named there began before any replica of next existed, and so has forgotten nothing of it.
 //
-// The zero Roll stays as it is, since release 0.2 may have to read it.
+// The zero Roll has nothing to carry, and may have no old range.
 func (r Roll) Carry(old, next *ranges.Descriptor) Roll {
 	if r == (Roll{}) {
 		return r
@@ -124,22 +123,6 @@ func (r Roll) latest(id ranges.ReplicaID, pending []Name) Incarnation {
 	return r.Of(id)
 }
 
-// TrustsAny reports whether some voter of desc would count in any incarnation, as it did in release 0.2.
-// That voter's disk could then go back in time unnoticed.
-func (r Roll) TrustsAny(desc *ranges.Descriptor) bool {
-	return !r.Strict && slices.ContainsFunc(desc.Replicas, func(member ranges.Replica) bool { return member.Votes() && r.Of(member.ID) == 0 })
-}
-
-// OnceFinal returns the roll by which a node that knows its upgrade to be final weighs the given claim.
-//
-// A voter may have been down while a range from release 0.2 logged its first names. It goes on counting the
-// incarnations that took part in finalizing, so that an upgrade takes away no majority. Any later one may have
-// forgotten a write since. A node that makes no claim starts to as soon as it hears one.
-func (r Roll) OnceFinal(c Claim) Roll {
-	r.Strict = r.Strict || c.Incarnation != 0 && !c.Finalizing
-	return r
-}
-
 // Lacks reports whether the range has yet to log a name for a replica in the given
 // incarnation. pending has the names that are in the log and have not been applied.
 //
@@ -160,7 +143,7 @@ func (r Roll) Lacks(member ranges.Replica, i Incarnation, pending []Name) bool {
 // known to be committed. The successor may be a copy that other voters count already.
 func (r Roll) Weigh(id ranges.ReplicaID, c Claim, pending []Name) Weight {
 	named := r.Of(id)
-	current := named != 0 && named == c.Incarnation || named == 0 && (!r.Strict || c.Incarnation.First())
+	current := named != 0 && named == c.Incarnation || named == 0 && c.Incarnation.First()
 	succeeded := slices.ContainsFunc(pending, func(n Name) bool { return n.Replica == id && n.Incarnation != c.Incarnation })
 	switch {
 	case c.Trusted, current && !succeeded:

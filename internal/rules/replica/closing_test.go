@@ -6,7 +6,6 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 )
 
@@ -34,8 +33,8 @@ func TestOnlyEntriesThatTakeEffectCloseTime(t *testing.T) {
 			c.Sequence--
 		}
 		logged, err := DecodeCommand(c.Encode())
-		if err != nil || c.Time != 0 && c.Least() != version.V3 {
-			t.Fatalf("%s needs version %d, and decoding it gave %v", step.name, c.Least(), err)
+		if err != nil {
+			t.Fatalf("decoding %s gave %v", step.name, err)
 		}
 		refused := s.Apply(Position{s.Applied.Index + 1, 2}, &logged).Refused
 		if err := s.DecodeProgress(s.AppendProgress(nil)); err != nil {

@@ -27,7 +27,7 @@ const (
 	Write
 	// Resize corrects the size of a range that its holder has measured.
 	Resize
-	// Outbid raises the range's generation. It stands in for NewEpoch while the cluster is at version 2.
+	// Outbid raises the range's generation. Only logs from cluster version 2 have it, in place of NewEpoch.
 	Outbid
 	// Prove names the incarnations in which some replicas count from now on.
 	Prove Kind = 10

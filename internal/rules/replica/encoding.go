@@ -45,17 +45,8 @@ func (c *Command) logged() Kind {
 	return c.Kind
 }
 
-// Least returns the lowest version of a cluster whose logs may hold c.
-// Kinds are numbered in the order of the releases that added them.
-func (c *Command) Least() version.Cluster {
-	if c.SavedFirst || c.Redates || c.Mark != 0 && !c.Format1 {
-		return version.V4
-	}
-	if c.logged() > Outbid || c.Time != 0 || c.Succession != (lease.Succession{}) {
-		return version.V3
-	}
-	return version.V2
-}
+// Least returns the lowest version, of those that this program speaks, whose logs may hold c.
+func (c *Command) Least() version.Cluster { return version.Oldest }
 
 // layout lists the fields that each kind logs, in order. It both writes and reads them.
 func (c *Command) layout(logged Kind, x *codec) {

@@ -16,7 +16,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/gateway/transact"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
@@ -182,7 +181,7 @@ func (m *model) newDriver() *transact.Driver {
 		Send: func(req *api.Request, done func(*api.Response)) {
 			m.inFlight = append(m.inFlight, message{req: req, done: done})
 		},
-		Now: func() clock.Wall { return clock.Wall(modelUnixMilli * time.Millisecond) }, Version: version.NewGate(version.Latest), Logger: slog.New(slog.DiscardHandler),
+		Now: func() clock.Wall { return clock.Wall(modelUnixMilli * time.Millisecond) }, Logger: slog.New(slog.DiscardHandler),
 	})
 	if m.random.IntN(3) > 0 {
 		d.LearnEpoch(ranges.EpochSpan{Space: api.Space_SPACE_USER, Span: m.books.Span(0), Epoch: m.ranges[0].holder.Epoch})

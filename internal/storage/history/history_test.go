@@ -91,7 +91,7 @@ func TestALossOfPowerKeepsWhatWasSynced(t *testing.T) {
 
 func TestAnIdleLogTouchesNoFile(t *testing.T) {
 	syncs := 0
-	fs := disk.Observe(vfs.NewMem(), func() { syncs++ }, func() {})
+	fs := disk.Observe(vfs.NewMem(), func() { syncs++ })
 	l := open(fs)
 	idle := func() {
 		l.Write()

@@ -15,7 +15,7 @@ import (
 
 func TestSegmentsAreUsedAgainAndAWriteNeverChangesTheDirectory(t *testing.T) {
 	syncs, changes, removed := 0, 0, 0
-	fs := errorfs.Wrap(disk.Observe(vfs.NewMem(), func() { syncs++ }, func() {}), errorfs.InjectorFunc(func(op errorfs.Op) error {
+	fs := errorfs.Wrap(disk.Observe(vfs.NewMem(), func() { syncs++ }), errorfs.InjectorFunc(func(op errorfs.Op) error {
 		switch op.Kind {
 		case errorfs.OpRemove:
 			removed++

@@ -387,7 +387,7 @@ func TestAReplicaIsDroppedOnlyIfBothCopiesOfItsRecordsAreLost(t *testing.T) {
 
 func TestLostBirthsAreKnownToBeLost(t *testing.T) {
 	s := newShop(t, vfs.NewCrashableMem())
-	s.w.SaveAncestry(1, Births{2}, replica.Lineage{})
+	s.w.SaveBirths(1, Births{2})
 	must(t, errors.Join(s.w.Commit(), s.Flush()))
 	_, path := s.tableOf(notePrefix)
 	fs := s.clone()

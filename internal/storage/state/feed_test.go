@@ -14,7 +14,6 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/feed"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -147,18 +146,15 @@ func TestAChangeCanListATxnsWritesInTheirOrder(t *testing.T) {
 	req.Batch.ConditionsFirst = true
 	const final = "put k}done 1, put k}payload 2, delete k}temp, "
 	for _, c := range []struct {
-		cluster version.Cluster
 		inOrder bool
 		want    string
 	}{
-		{version.V4, true, "write k}payload 1, write k}temp 1, write k}done 1, write k}temp 0, write k}payload 2, "},
-		{version.V4, false, final},
-		{version.V3, true, "write k}done 1, write k}payload 2, write k}temp 0, "},
+		{true, "write k}payload 1, write k}temp 1, write k}done 1, write k}temp 0, write k}payload 2, "},
+		{false, final},
 	} {
 		n := newNode(t)
 		st := n.create(1, "a", "z")
 		e := n.NewEvaluator(st)
-		e.Version = version.NewGate(c.cluster)
 		shape, _ := shapeFor(req, st.Desc)
 		out, err := e.Evaluate(req, shape, now)
 		must(t, err)

@@ -45,22 +45,9 @@ func (e *Evaluator) findID(r *reader, key []byte) (record []byte, found bool, er
 	return r.view.probe(key, false)
 }
 
-// oldIDKey returns where release 0.2 keeps the ID of a write to key, or nil unless that is another
-// place in the range. A few keys have had other groups since.
-func (e *Evaluator) oldIDKey(key []byte, id *api.RequestID) []byte {
-	group := keys.ThroughBrace(key)
-	if len(group) == len(keys.Group(key)) || !e.desc.Span.Contains(group) {
-		return nil
-	}
-	return idKey(nil, e.desc.Space, group, id)
-}
-
-// recall fills in resp if the request whose ID has the key r.id, or else oldKey, must not run.
-func (e *Evaluator) recall(r *reader, id *api.RequestID, oldKey []byte, digest uint64, now clock.Wall, resp *api.Response) (answered bool, err error) {
+// recall fills in resp if the request whose ID has the key r.id must not run.
+func (e *Evaluator) recall(r *reader, id *api.RequestID, digest uint64, now clock.Wall, resp *api.Response) (answered bool, err error) {
 	record, found, err := e.findID(r, r.id)
-	if err == nil && !found && oldKey != nil {
-		record, found, err = e.findID(r, oldKey)
-	}
 	switch {
 	case err != nil:
 		return false, err

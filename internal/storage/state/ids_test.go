@@ -245,19 +245,3 @@ func TestIDIsInTheRangeOfItsKey(t *testing.T) {
 		}
 	})
 }
-
-func TestARequestIDIsSharedWithAHolderThatHasTheOldKeyGroups(t *testing.T) {
-	const key = "x/{00000001~id/a}n"
-	n, req := newNode(t), request(id(now, 1), add(key, 1))
-	st := n.create(1, "a", "z")
-	n.write(st, req)
-	if _, filed := n.dump(idPrefix)[string(idKey(nil, api.Space_SPACE_USER, []byte(key[:len(key)-1]), req.Id))]; !filed {
-		t.Error("release 0.2 would not find the ID")
-	}
-	// That leaves what release 0.2 would have stored.
-	n.w.changes.delete(idKey(nil, api.Space_SPACE_USER, []byte(key), req.Id))
-	must(t, n.w.Commit())
-	if n.write(st, req); n.value(st, key) != "1" {
-		t.Errorf("a repeat left the key at %s", n.value(st, key))
-	}
-}

@@ -56,7 +56,7 @@ func (in *Incoming) installBatch() error {
 	w.fail(eachRecord(in.small, func(key, value []byte) error { return w.batch.Set(key, value, nil) }))
 	w.SaveDescriptor(in.State.Desc)
 	w.SaveProgress(&in.State)
-	w.SaveAncestry(in.State.Desc.ID, in.Births, in.Lineage)
+	w.SaveBirths(in.State.Desc.ID, in.Births)
 	e.installing.RLock()
 	err = w.Commit()
 	e.installing.RUnlock()
@@ -126,7 +126,7 @@ func (in *Incoming) stageState() error {
 	if err := in.tables.startTable(); err != nil {
 		return err
 	}
-	if err := in.tables.set(birthsKey(desc.ID), encodeAncestry(in.Births, in.Lineage)); err != nil {
+	if err := in.tables.set(birthsKey(desc.ID), in.Births.Append(nil)); err != nil {
 		return err
 	}
 	descriptor, progress := rangeKey(nil, desc.ID, descriptorSuffix), rangeKey(nil, desc.ID, progressSuffix)

@@ -3,12 +3,10 @@ package state
 import (
 	"bytes"
 	"fmt"
-	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 )
@@ -27,9 +25,7 @@ func (e *Evaluator) changeLoss(r *reader, in *api.Import, now clock.Wall, out *E
 	switch {
 	case !in.Loss.Lost && e.lost.Within(span) == nil:
 	case !in.Loss.Lost:
-		if out.Command.Mark, out.Response.Error = e.markFor(clock.Wall(in.Loss.IdsBeforeUnixNanos), now); out.Response.Error != nil {
-			return nil
-		}
+		out.Command.Mark = e.markFor(clock.Wall(in.Loss.IdsBeforeUnixNanos), now)
 		if err := e.refill(r, span, in.Kvs, result, &out.Command); err != nil {
 			return err
 		}
@@ -46,17 +42,14 @@ func (e *Evaluator) changeLoss(r *reader, in *api.Import, now clock.Wall, out *E
 
 // markFor returns the Mark with which the range refuses the IDs of a backup's writes, all of which
 // are from before the given time. It is zero if the range refuses them already.
-func (e *Evaluator) markFor(idsBefore, now clock.Wall) (clock.Wall, *api.Error) {
+func (e *Evaluator) markFor(idsBefore, now clock.Wall) clock.Wall {
 	if idsBefore > now.Add(2*batch.IDLifetime) {
 		idsBefore = now // It is from a wrong clock, and would hold up honest IDs for as long.
 	}
 	if idsBefore <= max(e.mark, now.Add(-batch.IDLifetime)) {
-		return 0, nil
+		return 0
 	}
-	if err := e.Version.Require(version.RefillsRefuseIDs); err != nil {
-		return 0, &api.Error{Code: api.Code_CODE_INVALID, Message: fmt.Sprintf("%v, or else wait until %s", err, formatMilli(idsBefore.Add(batch.IDLifetime+time.Second).UnixMilli()))}
-	}
-	return idsBefore, nil
+	return idsBefore
 }
 
 // refill stores those of kvs that are lost, and ends the loss of span in the same entry, so that

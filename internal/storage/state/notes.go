@@ -14,7 +14,7 @@ import (
 
 // Notes are about this node's copies, and differ from one node to the next.
 //
-//	n b range           the births that its replica knows of, and then any lineage
+//	n b range           the births that its replica knows of
 //	n r space start     a remnant
 const (
 	notePrefix  = 'n'
@@ -85,14 +85,8 @@ func (m *Remnant) key() []byte {
 	return append([]byte{notePrefix, remnantNote, byte(m.State.Desc.Space)}, m.Span.Start...)
 }
 
-// encodeAncestry puts the lineage where release 0.2 does not read. That release drops it when
-// it installs a snapshot, so a lineage never outlasts the history that it describes.
-func encodeAncestry(b Births, l replica.Lineage) []byte { return l.Append(b.Append(nil)) }
-
-// SaveAncestry saves the births and the lineage that a range's replica knows of.
-func (w *Writer) SaveAncestry(id ranges.ID, b Births, l replica.Lineage) {
-	w.set(birthsKey(id), encodeAncestry(b, l))
-}
+// SaveBirths saves those that a range's replica knows of.
+func (w *Writer) SaveBirths(id ranges.ID, b Births) { w.set(birthsKey(id), b.Append(nil)) }
 
 // SaveRemnant records m. It changes none of m's keys.
 func (w *Writer) SaveRemnant(m Remnant) {
@@ -106,7 +100,6 @@ func (w *Writer) DeleteRemnant(m Remnant) { w.changes.delete(m.key()) }
 // Notes is what LoadNotes found.
 type Notes struct {
 	Births   map[ranges.ID]Births
-	Lineages map[ranges.ID]replica.Lineage
 	Remnants []Remnant
 	// Damaged means that some may be missing or out of date.
 	Damaged bool
@@ -114,7 +107,7 @@ type Notes struct {
 
 // LoadNotes returns as many as it could read, even with an error.
 func (e *Engine) LoadNotes() (Notes, error) {
-	notes := Notes{Births: make(map[ranges.ID]Births), Lineages: make(map[ranges.ID]replica.Lineage)}
+	notes := Notes{Births: make(map[ranges.ID]Births)}
 	err := withCursor(e.db, func(c *cursor) error { return c.each(prefixExtent(notePrefix), notes.decode) })
 	notes.Damaged = err != nil || e.intact(prefixExtent(notePrefix)) != nil
 	if err != nil {
@@ -129,9 +122,8 @@ func (n *Notes) decode(key, value []byte) error {
 	switch {
 	case len(key) == len(birthsKey(0)) && key[1] == birthsNote:
 		id := ranges.ID(binary.BigEndian.Uint64(key[noteHeadLen:]))
-		if n.Births[id] = ReadBirths(&r); r.More() {
-			n.Lineages[id] = replica.ReadLineage(&r)
-		}
+		n.Births[id] = ReadBirths(&r)
+		r.Rest() // Releases 0.3 and 0.4 may go on with a list of leases.
 	case len(key) > noteHeadLen && key[1] == remnantNote:
 		m := Remnant{Span: keys.Span{Start: key[noteHeadLen+1:], End: r.Bytes()}.Clone()}
 		m.State.Desc, err = replica.DecodeDescriptor(r.Bytes())

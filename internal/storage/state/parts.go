@@ -187,7 +187,7 @@ func (d *stepData) Run(b *api.Batch) (*api.Response, error) {
 	resp, err := d.evaluate(b, batch.Committing)
 	r, command := d.reader, &d.out.Command
 	writes := r.evaluator.Writes()
-	if d.evaluator.logsInOrder(r, b) {
+	if logsInOrder(r, b) {
 		writes = r.evaluator.WritesInOrder()
 	}
 	r.addAll(d.evaluator.desc.Space, writes)

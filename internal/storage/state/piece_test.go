@@ -168,8 +168,8 @@ func TestNotesSurviveACrashUntilTheyAreDeleted(t *testing.T) {
 	kept, deleted := Remnant{*st, keys.Span{Start: []byte("d"), End: []byte("f")}}, Remnant{*st, keys.Span{Start: []byte("m")}}
 	n.w.SaveRemnant(kept)
 	n.w.SaveRemnant(deleted)
-	n.w.SaveAncestry(1, Births{2}, replica.Lineage{})
-	n.w.SaveAncestry(3, Births{2, 3}, replica.Lineage{})
+	n.w.SaveBirths(1, Births{2})
+	n.w.SaveBirths(3, Births{2, 3})
 	must(t, n.w.Commit())
 	n.w.DeleteRemnant(deleted)
 	n.w.DeleteReplica(1)

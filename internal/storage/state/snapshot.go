@@ -15,19 +15,12 @@ type Header struct {
 	State  replica.State
 	To     ranges.ReplicaID
 	Births Births
-	// Lineage is empty unless the sender has kept one, which release 0.2 never does.
-	Lineage replica.Lineage
 	// Urgent means that the range may have no majority until the snapshot is installed.
 	Urgent bool
-	// Doubted means that the sender knows that the range may have two histories.
-	Doubted bool
 }
 
-// These are the bits of a header's flags.
-const (
-	urgentFlag uint8 = 1 << iota
-	doubtedFlag
-)
+// urgentFlag is a bit of a header's flags. Release 0.4 may set the next one too.
+const urgentFlag uint8 = 1
 
 func (h *Header) encode(forgotten bucketSet) []byte {
 	buf := wire.Append(wire.AppendBytes(nil, []byte(formatVersion)), h.To)
@@ -35,11 +28,8 @@ func (h *Header) encode(forgotten bucketSet) []byte {
 	if h.Urgent {
 		flags |= urgentFlag
 	}
-	if h.Doubted {
-		flags |= doubtedFlag
-	}
 	buf = wire.AppendBytes(wire.Append(h.Births.Append(buf), flags), forgotten.encode())
-	return h.State.AppendProgress(wire.AppendBytes(buf, replica.EncodeAnnexed(h.State.Desc, h.Lineage.Append(nil))))
+	return h.State.AppendProgress(wire.AppendBytes(buf, replica.EncodeDescriptor(h.State.Desc)))
 }
 
 func (h *Header) decode(data []byte) (forgotten bucketSet, err error) {
@@ -51,11 +41,10 @@ func (h *Header) decode(data []byte) (forgotten bucketSet, err error) {
 	h.Births = ReadBirths(&r)
 	var flags uint8
 	wire.Read(&r, &flags)
-	h.Urgent, h.Doubted = flags&urgentFlag != 0, flags&doubtedFlag != 0
+	h.Urgent = flags&urgentFlag != 0
 	forgotten, forgottenErr := decodeBucketSet(r.Bytes())
-	desc, annex, err := replica.DecodeAnnexed(r.Bytes())
-	h.State.Desc, h.Lineage = desc, replica.ReadLineage(&annex)
-	if err = errors.Join(err, annex.Err(), forgottenErr, h.State.DecodeProgress(r.Rest())); err != nil {
+	h.State.Desc, err = replica.DecodeDescriptor(r.Bytes())
+	if err = errors.Join(err, forgottenErr, h.State.DecodeProgress(r.Rest())); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return forgotten, nil

@@ -30,8 +30,7 @@ func (m *message) encode(buf []byte) []byte {
 	buf = wire.Append(wire.Append(wire.Append(wire.Append(buf, m.from), m.to), m.sent.Wall), m.sent.Mono)
 	buf = wire.Append(wire.Append(wire.Append(buf, m.echo), m.held), m.stalled)
 	buf = wire.AppendBool(wire.AppendBool(buf, m.serving), m.ending)
-	buf = wire.AppendBool(buf, false) // Release 0.2 sets this to ask for a longer timeout.
-	// Release 0.2 ignores what follows the note, and sends nothing there.
+	buf = wire.AppendBool(buf, false) // This flag is unused.
 	return appendNodes(m.note.Encode(appendNodes(buf, m.suspects)), m.timedOut)
 }
 

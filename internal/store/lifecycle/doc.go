@@ -6,6 +6,6 @@
 // back without its votes. Each half of a split decides for itself which nodes it has, so a node that
 // hears of only one half keeps the other's keys as a remnant, which is never served.
 //
-// Such a proof may come from another history of the keys. So all that deletes or overwrites a copy goes
-// through discard, which needs either a proof that its writes live on, or a file that has them.
+// Such a proof may come from a later recovery epoch of the keys. So all that deletes or overwrites a copy goes
+// through discard, which first saves the copy if that history's recovery epoch lacks any of its writes.
 package lifecycle

@@ -6,11 +6,8 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
-	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
-	"tallybrook.example/leasekeeper/internal/rules/support"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store/apply"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
@@ -18,63 +15,12 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/replicas"
 )
 
-// forks deals with a range that has two histories in one recovery epoch. That takes a voter whose
-// disk went back in time and was trusted all the same, and which then formed a majority with
-// replicas that had missed the same writes.
+// A range has two histories in one recovery epoch only if a voter went back in time unnoticed, as when
+// a machine's memory is restored with its disk, and then formed a majority with replicas that had
+// missed the same writes. A migrated directory may also bring such a fork from an earlier release.
 //
-// Nothing here chooses between the two. A replica that meets the other history saves its keys in
-// a file and stops, and takes no snapshot until an operator has overridden the range.
-type forks struct {
-	// leaving has the replicas that heed no message, because they are about to stop or be fenced.
-	// Each has the method that it is leaving by.
-	leaving map[*replicas.Replica]func(*replicas.Replica)
-	// oldDisks has the peers that are known to have been trusted after losing writes.
-	oldDisks []ranges.NodeID
-	// untrusted has those that lost writes while this node knew of no trusted disk.
-	untrusted []ranges.NodeID
-}
-
-// Doubt says that a peer has taken part under its ID after losing what it acknowledged.
-func (s *Service) Doubt(remote ranges.NodeID) { s.loop.Post(func() { s.NoteOldDisk(remote) }, nil) }
-
-// NoteOldDisk is Doubt for the loop.
-func (s *Service) NoteOldDisk(remote ranges.NodeID) {
-	switch f := &s.forks; {
-	case s.MayFork() && !slices.Contains(f.oldDisks, remote):
-		f.oldDisks = append(f.oldDisks, remote)
-	case !s.MayFork() && !slices.Contains(f.untrusted, remote):
-		f.untrusted = append(f.untrusted, remote)
-		// Disks from before an upgrade from 0.2 was final trust each other, whatever this node has heard since.
-		if slices.ContainsFunc(s.replicas.All(), func(e replicas.Entry) bool {
-			once := !e.Replica.Lineage.Empty() || !e.Replica.State.Roll.Strict
-			return once && e.Desc.Majority(func(member ranges.Replica) bool { return slices.Contains(f.untrusted, member.Node) })
-		}) {
-			s.trust.missedAt = s.loop.Now.Mono
-			s.trust.open.Store(true)
-		}
-	}
-}
-
-// Doubted reports whether the range may have gone on elsewhere with a disk that had lost writes.
-// Whatever would overwrite the replica then counts as another history, since neither a snapshot nor
-// a removal shows that it is not. Once the range has removed that disk, a majority without it has agreed.
-func (s *Service) Doubted(r *replicas.Replica) bool {
-	return slices.ContainsFunc(s.forks.oldDisks, func(old ranges.NodeID) bool {
-		_, member := r.State.Desc.On(old)
-		return member
-	})
-}
-
-// SendsDoubted reports whether the replica's snapshots may be of another history than what they would replace.
-// If a replica on this node has stopped, this one may have been split from it after the fork.
-//
-// Where no disk is trusted there are no forks. A replica stops there only because it has a write that a new
-// recovery epoch lacks, and that says nothing of the node's other ranges.
-func (s *Service) SendsDoubted(r *replicas.Replica) bool {
-	return s.Doubted(r) || slices.ContainsFunc(s.Leftovers.Remnants, func(m state.Remnant) bool {
-		return stopped(&m) && !m.State.Roll.Strict && !r.State.Desc.Overrides(m.State.Desc)
-	})
-}
+// Nothing here chooses between the two. A replica whose log the other history contradicts saves its
+// keys in a file and stops, and takes no snapshot until an operator has overridden the range.
 
 // Forked stops the replica if m is of another history, and reports whether m must be ignored.
 func (s *Service) Forked(r *replicas.Replica, m *consensus.Message) bool {
@@ -82,31 +28,10 @@ func (s *Service) Forked(r *replicas.Replica, m *consensus.Message) bool {
 	// Only a term's leader acquires in it, so this is a second leader of that term.
 	rival := (m.Kind == consensus.Append || m.Kind == consensus.Ping) && m.Term == held.Term && m.From != held.Holder.Replica &&
 		m.Term >= r.Group.Standing().Term
-	// A write may have been acknowledged although its commit is not known here.
-	var lastWrite uint64
-	if m.Kind == consensus.Append && s.Doubted(r) {
-		lastWrite = r.Outlook().State.Applied.Index
-	}
-	if rival || r.Group.Contradicts(m, lastWrite) || bringsForeignEntries(r, m) {
+	if rival || r.Group.Contradicts(m, 0) || bringsForeignEntries(r, m) {
 		s.StopForked(r)
 	}
-	return s.leaving(r) || s.resistsOverride(r, m) || !s.mayCutLog(r, m)
-}
-
-// mayCutLog reports false while the writes that m would cut off the log are being saved. The leader will send it again.
-func (s *Service) mayCutLog(r *replicas.Replica, m *consensus.Message) (may bool) {
-	// Only a leader of a later term overwrites entries, so an ordinary append costs no more than this.
-	if m.Kind != consensus.Append || m.Term <= r.State.Lease.Term {
-		return true
-	}
-	byAppend := func(last *replica.State) replica.Descent {
-		if r.Group.Contradicts(m, last.Applied.Index) {
-			return replica.Unrecorded
-		}
-		return replica.Descends
-	}
-	s.discard(doomed{tails: []*replicas.Replica{r}}, successor{r.State.Desc, byAppend}, func(error) {}, func() { may = true })
-	return may
+	return s.leaving(r) || s.resistsOverride(r, m)
 }
 
 // bringsForeignEntries reports whether m would extend the log with entries that another holder
@@ -159,9 +84,6 @@ func (in *Incoming) checkForks() error {
 		if r := e.Replica; e.Desc.ID != desc.ID && e.Desc.Generation < desc.Generation && r.Group.Leading() && r.HearsQuorum() {
 			return fmt.Errorf("range %d has gone on here without the split that made range %d", e.Desc.ID, desc.ID)
 		}
-		if e.Desc.ID != desc.ID && s.awaitsSuccession(e.Replica) {
-			return fmt.Errorf("range %d overlaps range %d, whose new leader has yet to show that it is of the same history", desc.ID, e.Desc.ID)
-		}
 	}
 	if forked {
 		return fmt.Errorf("range %d has another history on node %d, which waits for 'leasekeeper recover'", desc.ID, s.loop.Node)
@@ -169,21 +91,11 @@ func (in *Incoming) checkForks() error {
 	return nil
 }
 
-// awaitsSuccession reports whether the replica is about to apply a new leader's acquisition, where a fork is possible.
-// Two histories can have the same term at the same index, and then only that entry tells them apart. A snapshot of
-// the other history's right half would overwrite the keys first, if it has no lineage. A system range cannot afford the wait.
-func (s *Service) awaitsSuccession(r *replicas.Replica) bool {
-	return s.MayFork() && !r.State.Desc.System() && r.State.Lease.Term < r.Group.Standing().Term &&
-		s.loop.Now.Mono.Sub(r.Since) < 2*support.MaxLength && r.HearsQuorum()
-}
-
-// conflictsWith reports whether the snapshot cannot, or may not, follow from a replica whose generation is no higher.
+// conflictsWith reports whether the snapshot cannot follow from a replica whose generation is no higher.
 func (in *Incoming) conflictsWith(r *replicas.Replica) bool {
 	ours, theirs, born := r.State.Desc, in.State.Desc, in.State.Born
 	switch {
-	case in.service.Doubted(r), in.Doubted, ranges.Diverged(ours, theirs):
-		return true
-	case in.service.descent(&in.Header, &r.State, r.Lineage) == replica.Diverges:
+	case ranges.Diverged(ours, theirs):
 		return true
 	case !ours.Span.Covers(theirs.Span):
 		return true // Ranges never merge.
@@ -194,13 +106,13 @@ func (in *Incoming) conflictsWith(r *replicas.Replica) bool {
 	return born.Term != 0 && (ours.Generation == theirs.Generation || !r.State.Applied.Before(born) || bytes.Equal(ours.Span.Start, theirs.Span.Start))
 }
 
-// stopRemoved stops the replicas that proof would remove, if it is or may be of another
+// stopRemoved stops the replicas that proof would remove, if it is of another
 // history, and reports whether there are any. No append or snapshot would ever show that conflict.
 func (s *Service) stopRemoved(proof *ranges.Descriptor) (some bool) {
 	for _, e := range s.replicas.Overlapping(proof) {
 		// Ranges never merge, so one that a later range covers was split off in another history.
 		meant := e.Desc.ID == proof.ID || proof.Generation > e.Desc.Generation && proof.Span.Covers(e.Desc.Span)
-		if r := e.Replica; meant && proof.Removed(r.Self) && (ranges.Diverged(proof, e.Desc) || s.Doubted(r)) {
+		if r := e.Replica; meant && proof.Removed(r.Self) && ranges.Diverged(proof, e.Desc) {
 			s.StopForked(r)
 			some = true
 		}
@@ -220,25 +132,19 @@ func (s *Service) StopForked(r *replicas.Replica) {
 			s.replicas.Close(r)
 			s.Installs = append(s.Installs, desc)
 			whole := Keep{Remnant: state.Remnant{State: r.State, Span: desc.Span}, Why: OfAnotherHistory}
-			s.enqueueSave(&saveJob{copy: whole, saved: func(File) { s.disown(r) }})
+			s.enqueueSave(&saveJob{copy: whole, saved: func() { s.disown(r) }})
 		})
 	}, nil)
 }
 
-func (s *Service) leaving(r *replicas.Replica) bool { return s.forks.leaving[r] != nil }
+func (s *Service) leaving(r *replicas.Replica) bool { return s.leavers[r] != nil }
 
-func (s *Service) startLeaving(r *replicas.Replica, by func(*replicas.Replica)) {
-	f := &s.forks
-	if f.leaving == nil {
-		f.leaving = map[*replicas.Replica]func(*replicas.Replica){}
-	}
-	f.leaving[r] = by
-}
+func (s *Service) startLeaving(r *replicas.Replica, by func(*replicas.Replica)) { s.leavers[r] = by }
 
 // passLeaving follows a split. A replica that is leaving applies splits that may never have
 // committed, so their halves must leave too, before they take any part.
 func (s *Service) passLeaving(r *replicas.Replica, half *replicas.Replica) {
-	if leave := s.forks.leaving[r]; leave != nil {
+	if leave := s.leavers[r]; leave != nil {
 		leave(half)
 	}
 }
@@ -253,7 +159,7 @@ func (s *Service) afterWholeLog(r *replicas.Replica, then func()) {
 		s.loop.Host.WhenSynced(func() { s.loop.Post(func() { s.afterWholeLog(r, then) }, nil) })
 		return
 	}
-	delete(s.forks.leaving, r)
+	delete(s.leavers, r)
 	if !r.Closed {
 		r.Enqueue(apply.Task{})
 		then()
@@ -270,9 +176,7 @@ func (s *Service) disown(r *replicas.Replica) {
 		left := r.State
 		left.Desc = new(*desc)
 		left.Desc.Replicas = nil
-		// The remnant's roll records whether it can be of a fork.
-		// The zero Roll is from before an upgrade was final.
-		left.Roll.Strict = !s.MayFork() && left.Roll != proof.Roll{}
+		left.Roll.Strict = true // Release 0.4 would otherwise doubt every snapshot that this node sends.
 		s.keepRemnant(left)
 		s.applier.Edit(desc, func(w *state.Writer) { w.DeleteReplica(desc.ID) })
 		s.Leftovers.logs[r.Group.Key()] = 0
@@ -308,17 +212,10 @@ func (s *Service) Choose(chosen *ranges.Descriptor, holder bool, done func(error
 		return
 	}
 	s.replicas.AsHolder(chosen.ID, done, func(r *replicas.Replica) error {
-		switch {
-		case r.State.Desc.Generation != chosen.Generation:
+		if r.State.Desc.Generation != chosen.Generation {
 			return fmt.Errorf("%w: the range has changed since it was chosen", ranges.ErrBadChange)
-		case s.loop.Version.Allows(version.RecoveryEpochs):
-			r.ProposeEpoch(true, done)
-		default:
-			// A leap in the generation is all that 0.2 knows of an override.
-			r.LeaderState.ChangingRange = true
-			c := replica.Command{Kind: replica.Outbid, Generation: chosen.Generation + ranges.GenerationLeap}
-			r.Propose(&c, consensus.Announced, replicas.Proposal{Done: done})
 		}
+		r.ProposeEpoch(true, done)
 		return nil
 	})
 }

@@ -2,7 +2,6 @@ package lifecycle
 
 import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 	"tallybrook.example/leasekeeper/internal/store/peer"
@@ -18,7 +17,7 @@ func (s *Service) PassEpoch(epoch ranges.RecoveryEpoch) {
 
 // TellHighestEpoch precedes the answer to a candidate, which may start an epoch as soon as it has won.
 func (s *Service) TellHighestEpoch(request *consensus.Message, candidate *peer.Link) {
-	if s.HighestEpoch() == 0 || !s.loop.Version.Allows(version.EpochsWithVotes) {
+	if s.HighestEpoch() == 0 {
 		return
 	}
 	// The system's queue is sent first, so the answer cannot overtake this.

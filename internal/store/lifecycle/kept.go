@@ -1,8 +1,6 @@
 package lifecycle
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"fmt"
 	"io"
 	"math"
@@ -21,24 +19,14 @@ type Reason string
 
 // These are all the reasons.
 const (
-	OfAnotherHistory    Reason = "a range has two histories: acknowledged writes may be in the file alone"
-	OfAnOlderEpoch      Reason = "a copy has writes or keys that its range was recovered without: acknowledged writes may be in the file alone"
-	OfAForgottenLease   Reason = "a copy has missed too many leases to be compared with its range: if a trusted disk was restored, acknowledged writes may be in the file alone"
-	OfAnUntracedHistory Reason = "a copy cannot be compared with the range that replaces it: if a trusted disk was restored, acknowledged writes may be in the file alone"
+	OfAnotherHistory Reason = "a range has two histories: acknowledged writes may be in the file alone"
+	OfAnOlderEpoch   Reason = "a copy has writes or keys that its range was recovered without: acknowledged writes may be in the file alone"
 )
 
 // Keep is a copy that is to be saved.
 type Keep struct {
 	state.Remnant
-	Why   Reason
-	Shelf Shelf
-}
-
-// File is a copy that has been saved.
-type File struct {
-	state.Remnant
-	path   string
-	digest []byte
+	Why Reason
 }
 
 // Lacks reports whether current's history may lack acknowledged writes of a copy from another
@@ -61,7 +49,7 @@ func Lacks(current *ranges.Descriptor, held *api.RangeCopy) bool {
 }
 
 // MayLack is Lacks, and is also true if the range has been rebuilt since the copy with no recovery
-// epoch, as happens until an upgrade from 0.2 is final. Nothing records what such a recovery went on without.
+// epoch, as at cluster version 2. Nothing records what such a recovery went on without.
 func MayLack(current *ranges.Descriptor, held *api.RangeCopy) bool {
 	was := ranges.FromProto(held.GetRange())
 	switch {
@@ -91,7 +79,7 @@ func hasAnyOf(held *api.RangeCopy, spans []keys.Span) bool {
 func (s *Service) keepLaterWrites(desc *ranges.Descriptor) (some bool) {
 	for _, m := range s.Leftovers.Remnants {
 		if RemnantOverlaps(&m, desc) && s.epochLacks(desc, &m) && !s.saver.has(&m) {
-			s.saveCopy(m, OfAnOlderEpoch, func(error) {})
+			s.saveCopy(m, func(error) {})
 			some = true
 		}
 	}
@@ -103,13 +91,13 @@ func (s *Service) epochLacks(desc *ranges.Descriptor, m *state.Remnant) bool {
 }
 
 // KeepHistory durably saves a copy in engine that nothing changes meanwhile. It runs off the loop.
-func (s *Service) KeepHistory(engine *state.Engine, k Keep) (File, error) {
-	s.shelves.copying.Lock()
-	defer s.shelves.copying.Unlock()
-	st, hash := k.State, sha256.New()
+func (s *Service) KeepHistory(engine *state.Engine, k Keep) error {
+	s.shelf.copying.Lock()
+	defer s.shelf.copying.Unlock()
+	st := k.State
 	var damaged []keys.Span
 	stem := fmt.Sprintf("range-%d-term-%d-entry-%d", st.Desc.ID, st.Applied.Term, st.Applied.Index)
-	path, err := s.writeFile(k.Shelf, stem, historySuffix, func(file io.Writer) (err error) {
+	path, err := s.writeFile(stem, func(file io.Writer) (err error) {
 		// A vain attempt would take the disk down to its reserve each time. Size is from before
 		// compression, so a dry run decides. It may also be too low.
 		if room := s.roomForCopies(engine); st.Size > room {
@@ -117,21 +105,17 @@ func (s *Service) KeepHistory(engine *state.Engine, k Keep) (File, error) {
 				return err
 			}
 		}
-		damaged, err = writeKeys(engine, k.Remnant, io.MultiWriter(hash, &boundedWriter{file, s.roomForCopies(engine)}))
+		damaged, err = writeKeys(engine, k.Remnant, &boundedWriter{file, s.roomForCopies(engine)})
 		return err
 	})
 	if err != nil {
-		return File{}, fmt.Errorf("keeping the history of range %d: %w", st.Desc.ID, err)
+		return fmt.Errorf("keeping the history of range %d: %w", st.Desc.ID, err)
 	}
-	report := s.loop.Logger.Warn
-	if k.Shelf == (Shelf{}) {
-		report = s.loop.Logger.Error
-	}
-	report(string(k.Why), "range", st.Desc.ID, "file", path)
+	s.loop.Logger.Error(string(k.Why), "range", st.Desc.ID, "file", path)
 	if len(damaged) > 0 {
 		s.loop.Logger.Error("a kept copy lacks the keys that were damaged in it", "file", path, "keys", damaged)
 	}
-	return File{k.Remnant, path, hash.Sum(nil)}, nil
+	return nil
 }
 
 // writeKeys writes what engine now has of m's keys, under m's state.
@@ -141,17 +125,6 @@ func writeKeys(engine *state.Engine, m state.Remnant, to io.Writer) (damaged []k
 	snap := engine.Snapshot(m.State, 0)
 	defer snap.Close()
 	return snap.WriteReadable(to)
-}
-
-// quietenUnchanged ends the alarm for each file whose keys a snapshot has just replaced with the very same. Nothing else
-// traces the survivors of a recovery at version 2, and their lost voters never run again. It runs off the loop.
-func (s *Service) quietenUnchanged(files []File) {
-	for _, f := range files {
-		hash := sha256.New()
-		if _, err := writeKeys(s.loop.Engine, f.Remnant, hash); err == nil && bytes.Equal(hash.Sum(nil), f.digest) {
-			s.moveToUntraced(s.loop.FS.PathBase(f.path))
-		}
-	}
 }
 
 var errNoRoom = fmt.Errorf("the copy would take the disk's reserve: %w", syscall.ENOSPC)

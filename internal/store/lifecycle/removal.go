@@ -80,13 +80,13 @@ func (s *Service) adoptLeftovers(notes state.Notes) {
 		}
 	}
 	for _, e := range s.replicas.All() {
-		births, lineage := notes.Births[e.Desc.ID], notes.Lineages[e.Desc.ID]
+		births := notes.Births[e.Desc.ID]
 		// Format 1 kept no births.
 		if notes.Damaged || e.Replica.State.Format1 {
-			births, lineage = births.WithGap(), replica.Lineage{}
-			s.applier.Edit(e.Desc, func(w *state.Writer) { w.SaveAncestry(e.Desc.ID, births, lineage) })
+			births = births.WithGap()
+			s.applier.Edit(e.Desc, func(w *state.Writer) { w.SaveBirths(e.Desc.ID, births) })
 		}
-		e.Replica.Births, e.Replica.Lineage = births, lineage
+		e.Replica.Births = births
 		s.claimLeftovers(e.Replica)
 	}
 }
@@ -103,7 +103,7 @@ func (s *Service) retire(r *replicas.Replica) {
 // ApplyRemoval follows the entry that has made desc, in which r has no place.
 func (s *Service) ApplyRemoval(r *replicas.Replica, desc *ranges.Descriptor) {
 	s.retire(r)
-	s.collectGarbage(desc, byOwnLog)
+	s.collectGarbage(desc)
 }
 
 // keepRemnant notes all the keys of a closed replica as a remnant. If a crash leaves both
@@ -116,13 +116,13 @@ func (s *Service) keepRemnant(st replica.State) {
 
 // adopt opens a replica that takes over any leftovers of its keys and log. It returns nil
 // if it has had to stop the store.
-func (s *Service) adopt(st replica.State, births state.Births, lineage replica.Lineage) *replicas.Replica {
+func (s *Service) adopt(st replica.State, births state.Births) *replicas.Replica {
 	r, err := s.replicas.Open(st)
 	if err != nil {
 		s.loop.Fail(err)
 		return nil
 	}
-	r.Births, r.Lineage = births, lineage
+	r.Births = births
 	s.claimLeftovers(r)
 	return r
 }
@@ -181,20 +181,14 @@ func (s *Service) takeRemnants(desc *ranges.Descriptor, wanted func(*state.Remna
 }
 
 // release deletes whatever proof shows to have been removed. births are those of proof's range.
-func (s *Service) release(proof *ranges.Descriptor, births state.Births, traced tracer) {
+func (s *Service) release(proof *ranges.Descriptor, births state.Births) {
 	if !s.applySplits(proof, births) {
 		return // Whoever gave the proof will give it again.
 	}
-	r := s.replicas.Get(proof.ID)
-	if r == nil || !proof.Removed(r.Self) {
-		s.collectGarbage(proof, traced)
-		return
-	}
-	retry := s.ifStillAdmitted(proof, func() { s.release(proof, births, traced) })
-	s.discard(doomed{tails: []*replicas.Replica{r}}, successor{proof, traced}, retry, func() {
+	if r := s.replicas.Get(proof.ID); r != nil && proof.Removed(r.Self) {
 		s.retire(r)
-		s.collectGarbage(proof, traced)
-	})
+	}
+	s.collectGarbage(proof)
 }
 
 // ifStillAdmitted returns a retry for discard. After a failure, the directory gives the proof again.
@@ -208,7 +202,7 @@ func (s *Service) ifStillAdmitted(proof *ranges.Descriptor, again func()) func(e
 
 // collectGarbage deletes the leftovers that proof shows to have been removed. It is the only way
 // that keys are deleted without being replaced.
-func (s *Service) collectGarbage(proof *ranges.Descriptor, traced tracer) {
+func (s *Service) collectGarbage(proof *ranges.Descriptor) {
 	if s.InstallingOver(proof) || s.awaitsOverride(proof) || s.keepLaterWrites(proof) {
 		return
 	}
@@ -220,15 +214,15 @@ func (s *Service) collectGarbage(proof *ranges.Descriptor, traced tracer) {
 		self, _ := m.State.Desc.On(s.loop.Node)
 		return proof.Generation > m.State.Desc.Generation && proof.Removed(self.ID)
 	}
-	var old doomed
+	var old []state.Remnant
 	for _, m := range s.Leftovers.Remnants {
 		if RemnantOverlaps(&m, proof) && removed(&m) {
-			old.copies = append(old.copies, m)
+			old = append(old, m)
 		}
 	}
-	s.discard(old, successor{proof, traced}, s.ifStillAdmitted(proof, func() { s.collectGarbage(proof, traced) }), func() {
+	s.discard(old, proof, s.ifStillAdmitted(proof, func() { s.collectGarbage(proof) }), func() {
 		var spans []keys.Span
-		for _, m := range old.copies {
+		for _, m := range old {
 			inside, _ := m.Span.Cut(proof.Span)
 			spans = append(spans, inside)
 		}
@@ -263,35 +257,22 @@ func (s *Service) Owns(desc *ranges.Descriptor) bool {
 		slices.ContainsFunc(s.Leftovers.Remnants, func(m state.Remnant) bool { return RemnantOverlaps(&m, desc) })
 }
 
-// TellRemoved gives a replica that has left the range the proof of that. In case that one is of
-// another history, it also gives this one's lineage, and says whether it has a leader and which disks are known to have gone back.
+// TellRemoved gives a replica that has left the range the proof of that.
 func (s *Service) TellRemoved(r *replicas.Replica, gone ranges.Replica) {
-	body := r.Births.Append(wire.AppendBytes(nil, replica.EncodeAnnexed(r.State.Desc, encodeHistory(r))))
-	_, follows := r.LeaderElsewhere()
-	body = wire.AppendBool(body, follows || r.Group.Leading() && r.HearsQuorum())
-	for _, remote := range s.forks.oldDisks {
-		body = wire.Append(body, remote)
-	}
-	r.Correspondent(gone).Send(peer.RemovedTopic, 0, body)
+	body := r.Births.Append(wire.AppendBytes(nil, replica.EncodeDescriptor(r.State.Desc)))
+	r.Correspondent(gone).Send(peer.RemovedTopic, 0, wire.AppendBool(body, false)) // Release 0.4 expects a flag, which it ignores.
 }
 
 // HearRemoved takes a peer's proof that a range has removed its replica on this node.
 func (s *Service) HearRemoved(a *peer.OutOfBand) {
-	proof, annex, err := replica.DecodeAnnexed(a.Body.Bytes())
-	remote, annexErr := decodeHistory(proof, &annex)
+	proof, err := replica.DecodeDescriptor(a.Body.Bytes())
 	births := state.ReadBirths(&a.Body)
-	a.Body.Bool() // Only 0.2 heeds whether the sender has a leader.
-	for a.Body.More() {
-		var remote ranges.NodeID
-		if wire.Read(&a.Body, &remote); a.Body.Err() == nil {
-			s.NoteOldDisk(remote)
-		}
-	}
-	if err != nil || annexErr != nil || proof.ID != a.Sender.Envelope.Range {
+	a.Body.Rest() // Release 0.4 goes on with a flag and a list of nodes.
+	if err != nil || proof.ID != a.Sender.Envelope.Range {
 		a.Body.Fail()
 	}
-	if !a.Malformed() && s.admit(proof, births) == nil && !s.stopRemoved(proof) && !s.stopDiverged(&remote) {
-		s.release(proof, births, s.tracerOfNotice(a, &remote))
+	if !a.Malformed() && s.admit(proof, births) == nil && !s.stopRemoved(proof) {
+		s.release(proof, births)
 	}
 }
 
@@ -313,7 +294,7 @@ func (s *Service) Forget(proofs ...*ranges.Descriptor) {
 		}
 		for _, proof := range proofs {
 			if r := s.replicas.Get(proof.ID); !s.stopRemoved(proof) && (r == nil || len(r.LoggedSplits()) == 0) {
-				s.release(proof, nil, byNothing)
+				s.release(proof, nil)
 			}
 		}
 	}, nil)

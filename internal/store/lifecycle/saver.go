@@ -3,12 +3,16 @@ package lifecycle
 import (
 	"fmt"
 	"slices"
-	"strings"
+	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/store/loop"
 )
+
+// retryEvery spaces the attempts to save a copy.
+const retryEvery = time.Second
 
 // saver saves the node's copies one at a time. If they were written together, each would find room before
 // the others had taken it. One that cannot be saved waits for another turn, and nothing may
@@ -20,32 +24,25 @@ type saver struct {
 	// retryAt is zero unless the last job failed.
 	retryAt clock.Mono
 	// saved has the copies whose keys this process has saved, and which may still be here.
-	saved []File
+	saved []state.Remnant
 }
 
 type saveJob struct {
 	copy Keep
 	// failed, if set, hears of the next failure of any job. saved is called in the end.
 	failed func(error)
-	saved  func(File)
+	saved  func()
 }
 
 // has reports whether m has been saved, perhaps as it was before some of it was cut off.
 func (v *saver) has(m *state.Remnant) bool {
-	return stopped(m) || slices.ContainsFunc(v.saved, func(saved File) bool {
+	return stopped(m) || slices.ContainsFunc(v.saved, func(saved state.Remnant) bool {
 		return saved.State.Desc == m.State.Desc && saved.State.Head == m.State.Head && saved.Span.Covers(m.Span)
 	})
 }
 
-// overridden returns the files of desc's keys that are from before its override, and await nodes.
-func (v *saver) overridden(desc *ranges.Descriptor) []File {
-	return slices.DeleteFunc(slices.Clone(v.saved), func(f File) bool {
-		return !RemnantOverlaps(&f.Remnant, desc) || !desc.Span.Covers(f.Span) || !desc.Overrides(f.State.Desc) || !strings.Contains(f.path, awaitsMark)
-	})
-}
-
-// saveCopy calls then once: when m has been saved, or as soon as that has to wait.
-func (s *Service) saveCopy(m state.Remnant, why Reason, then func(error)) {
+// saveCopy saves a copy from an older recovery epoch. It calls then once: when m has been saved, or as soon as that has to wait.
+func (s *Service) saveCopy(m state.Remnant, then func(error)) {
 	busy := &ranges.Descriptor{Space: m.State.Desc.Space, Span: m.Span}
 	if s.InstallingOver(busy) {
 		then(fmt.Errorf("some of range %d's keys are being saved or replaced", m.State.Desc.ID))
@@ -55,13 +52,10 @@ func (s *Service) saveCopy(m state.Remnant, why Reason, then func(error)) {
 	if r := s.replicas.Get(m.State.Desc.ID); r != nil {
 		r.Cursor.ApplyDeferred()
 	}
-	job := &saveJob{copy: Keep{Remnant: m, Why: why}, failed: then}
-	if why == OfAnUntracedHistory {
-		job.copy.Shelf = s.shelfOfUntraced(m.State.Desc)
-	}
-	job.saved = func(file File) {
+	job := &saveJob{copy: Keep{Remnant: m, Why: OfAnOlderEpoch}, failed: then}
+	job.saved = func() {
 		s.Installs = slices.DeleteFunc(s.Installs, func(d *ranges.Descriptor) bool { return d == busy })
-		s.saver.saved = append(slices.DeleteFunc(s.saver.saved, func(old File) bool { return !s.stillHolds(old.State.Desc) }), file)
+		s.saver.saved = append(slices.DeleteFunc(s.saver.saved, func(old state.Remnant) bool { return !s.stillHolds(old.State.Desc) }), m)
 		if job.failed != nil {
 			then(nil)
 		}
@@ -88,19 +82,20 @@ func (s *Service) saveNext() {
 		return
 	}
 	v.saving = true
-	job, file := v.queue[0], File{}
+	job := v.queue[0]
 	// The keys are pinned by the worker, which is the one that is sure to let go of them.
-	s.attempt(func() (err error) {
-		file, err = s.KeepHistory(s.loop.Engine, job.copy)
-		return err
-	}, func(err error) {
+	var err error
+	s.loop.Work(loop.ChoreLane, func() error {
+		err = s.KeepHistory(s.loop.Engine, job.copy)
+		return nil // A failure must not stop the node, which may be needed to make room.
+	}, func() {
 		v.saving, v.queue = false, v.queue[1:]
 		if err != nil {
 			s.putOff(job, err)
 			return
 		}
 		v.retryAt = 0
-		job.saved(file)
+		job.saved()
 		s.saveNext()
 	})
 }
@@ -120,13 +115,10 @@ func (s *Service) putOff(job *saveJob, err error) {
 	}
 }
 
-// unsaved counts the copies and tails that wait because of a failure.
-func (s *Service) unsaved() (count int) {
-	if s.saver.retryAt != 0 {
-		count = len(s.saver.queue)
+// unsaved counts the copies that wait because of a failure.
+func (s *Service) unsaved() int {
+	if s.saver.retryAt == 0 {
+		return 0
 	}
-	if s.tails.retryAt != 0 {
-		count += len(s.tails.queue)
-	}
-	return count
+	return len(s.saver.queue)
 }

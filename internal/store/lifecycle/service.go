@@ -32,14 +32,13 @@ type Service struct {
 	// Tombstones has, for each range, the highest replica ID that has been removed from this node.
 	Tombstones map[ranges.ID]ranges.ReplicaID
 	Leftovers  Leftovers
-	forks      forks
 	Fences     Fences
-	trust      trust
 	saver      saver
-	tails      tails
-	shelves    shelves
-	present    map[ranges.NodeID]presence
+	shelf      shelf
 	pleas      pleas
+	// leavers has the replicas that heed no message, because they are about to stop or be fenced.
+	// Each has the method that it is leaving by.
+	leavers map[*replicas.Replica]func(*replicas.Replica)
 	// resisting has, for each replica that ignores an overriding leader, when it will stop.
 	resisting map[*replicas.Replica]clock.Mono
 	incoming  []*Incoming
@@ -49,15 +48,16 @@ type Service struct {
 	garbage []raftlog.Key
 	// gcCount counts the checkpoints that have had any.
 	gcCount uint64
-	// These are for the node to set, from any goroutine, and are only passed on to Status.
-	// UntracedAside counts the stores that it has set aside, and that stand in for untraced files.
-	Unexamined    atomic.Bool
-	UntracedAside atomic.Int64
+	// Unexamined is for the node to set, from any goroutine, and is only passed on to Status.
+	Unexamined atomic.Bool
 }
 
 // New takes the parts of the store that it is built on.
 func New(l *loop.Loop, peers *peer.Set, server *serve.Server, applier *apply.Applier, set *replicas.Set) *Service {
-	return &Service{loop: l, peers: peers, server: server, applier: applier, replicas: set, present: map[ranges.NodeID]presence{}, resisting: map[*replicas.Replica]clock.Mono{}}
+	return &Service{
+		loop: l, peers: peers, server: server, applier: applier, replicas: set,
+		leavers: map[*replicas.Replica]func(*replicas.Replica){}, resisting: map[*replicas.Replica]clock.Mono{},
+	}
 }
 
 // Stored is what a starting node has found on its disk.
@@ -115,7 +115,6 @@ func OpenFiles(cfg loop.Config) (*raftlog.Log, *Stored, error) {
 func (s *Service) Start(found *Stored) error {
 	s.Tombstones, s.gcCount = found.tombstones, found.gcCount
 	s.loadEpochs()
-	s.loadTrust(found)
 	for _, st := range found.states {
 		r, err := s.replicas.Open(st)
 		if err != nil {
@@ -128,13 +127,9 @@ func (s *Service) Start(found *Stored) error {
 	return nil
 }
 
-// Tick goes on with the files that wait for room or for peers.
+// Tick goes on with the copies that wait for room.
 func (s *Service) Tick() {
-	s.notePresences()
-	s.tendTrust()
 	s.saveNext()
-	s.flushTails()
-	s.quieten()
 	s.forgetOverrides()
 }
 
@@ -155,8 +150,7 @@ func checkBothKept(log *raftlog.Log, states []replica.State, hadOthers bool) err
 
 // Describe fills in what status says of kept copies, forks and leftovers.
 func (s *Service) Describe(status *stats.Status) {
-	status.Conflicts, status.Untraced = s.countFiles()
-	status.Untraced += int(s.UntracedAside.Load())
+	status.Conflicts = int(s.shelf.count.Load())
 	status.Unsaved, status.Unexamined = s.unsaved(), s.Unexamined.Load()
 	for i := range s.Leftovers.Remnants {
 		if stopped(&s.Leftovers.Remnants[i]) {

@@ -11,7 +11,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 	"tallybrook.example/leasekeeper/internal/storage/state"
-	"tallybrook.example/leasekeeper/internal/store/apply"
 	"tallybrook.example/leasekeeper/internal/store/loop"
 	"tallybrook.example/leasekeeper/internal/store/replicas"
 )
@@ -55,8 +54,6 @@ type Incoming struct {
 	Working bool
 	// accepted means that its header has been read, and fitted when it was.
 	accepted bool
-	// FromOldFiles means that a recovery has made it from another store's copy, and not from the one that it replaces.
-	FromOldFiles bool
 	// occupied is the space that its keys take on this disk already. Only a full node measures it.
 	occupied int64
 
@@ -223,33 +220,22 @@ func (in *Incoming) StartInstall() {
 		in.Finish(err)
 		return
 	}
-	in.applyOverriddenLogs()
-	var old doomed
+	var old []state.Remnant
 	for _, m := range s.Leftovers.Remnants {
 		if RemnantOverlaps(&m, in.State.Desc) {
-			old.copies = append(old.copies, m)
+			old = append(old, m)
 		}
 	}
 	for _, e := range s.replicas.Overlapping(in.State.Desc) {
-		old.copies, old.tails = append(old.copies, state.Remnant{State: e.Replica.State, Span: e.Desc.Span}), append(old.tails, e.Replica)
+		old = append(old, state.Remnant{State: e.Replica.State, Span: e.Desc.Span})
 	}
-	s.discard(old, successor{in.State.Desc, in.trace}, func(err error) {
+	s.discard(old, in.State.Desc, func(err error) {
 		if err != nil {
 			in.Finish(err)
 			return
 		}
 		in.StartInstall()
 	}, in.install)
-}
-
-// applyOverriddenLogs does for a recovery with no epoch what a fence would have done. The
-// recovery's source has applied its log too, so the two copies can then be compared.
-func (in *Incoming) applyOverriddenLogs() {
-	for _, e := range slices.Clone(in.service.replicas.Overlapping(in.State.Desc)) {
-		if r := e.Replica; in.State.Desc.Overrides(e.Desc) && e.Desc.ID == in.State.Desc.ID && in.State.Desc.Removed(r.Self) && len(r.LoggedSplits()) == 0 && r.ApplyLog() {
-			r.Enqueue(apply.Task{})
-		}
-	}
 }
 
 func (in *Incoming) install() {
@@ -268,16 +254,12 @@ func (in *Incoming) install() {
 			}
 			var later []raftlog.Entry
 			var readErr, installErr error
-			saved := s.saver.overridden(in.State.Desc)
 			in.Step(func() error {
 				if reload != nil {
 					later, readErr = reload.Run()
 				}
 				if readErr == nil {
 					installErr = in.Install()
-				}
-				if readErr == nil && installErr == nil {
-					s.quietenUnchanged(saved)
 				}
 				return nil
 			}, func() { in.open(later, readErr, installErr) })
@@ -296,7 +278,7 @@ func (in *Incoming) makeRoom() {
 		s.loop.Host.Disown(in.key())
 		s.Leftovers.logs[in.key()] = 0
 	}
-	s.release(desc, in.Births, in.trace)
+	s.release(desc, in.Births)
 	for _, e := range s.replicas.Overlapping(desc) {
 		if e.Replica.LeaderState != nil {
 			e.Replica.Resign() // Its node stays healthy, so its followers would go on waiting for it.
@@ -330,7 +312,7 @@ func (in *Incoming) open(later []raftlog.Entry, readErr, installErr error) {
 	case installErr != nil && !errors.Is(installErr, state.ErrNotInstalled):
 		s.loop.Fail(err)
 	case old != nil:
-		if r := s.adopt(old.State, old.Births, old.Lineage); r != nil {
+		if r := s.adopt(old.State, old.Births); r != nil {
 			r.Durable = old.Durable
 			if old.Damaged() {
 				r.Upkeep.MarkDamaged()
@@ -343,13 +325,13 @@ func (in *Incoming) open(later []raftlog.Entry, readErr, installErr error) {
 // adopt opens the replica that has been installed.
 func (in *Incoming) adopt() {
 	s, old := in.service, in.replaced
-	r := s.adopt(in.State, in.Births, in.Lineage)
+	r := s.adopt(in.State, in.Births)
 	if r == nil {
 		return
 	}
 	r.Durable = r.Cursor.Saved
 	r.NoteCopied(r.State.LastWrite)
-	s.collectGarbage(in.State.Desc, in.trace)
+	s.collectGarbage(in.State.Desc)
 	s.loop.Counters.SnapshotsInstalled++
 	if in.done != nil {
 		r.HoldBack()

@@ -14,7 +14,7 @@ import (
 // ApplySplit follows the entry that has split right off r, and opens the new half.
 func (s *Service) ApplySplit(r *replicas.Replica, right *replica.State) {
 	left := r.State.Desc
-	births, lineage := r.Births.With(right.Desc.ID), r.Lineage
+	births := r.Births.With(right.Desc.ID)
 	r.Births = births
 	// If an old snapshot of its parent has brought this node to the split again, the right
 	// half may have been here and gone, or have a log that no longer reaches back to it.
@@ -23,21 +23,21 @@ func (s *Service) ApplySplit(r *replicas.Replica, right *replica.State) {
 	remnant := state.Remnant{State: *right, Span: right.Desc.Span}
 	r.Enqueue(apply.Task{Run: func(w *state.Writer) {
 		w.SaveDescriptor(left)
-		w.SaveAncestry(left.ID, births, lineage)
+		w.SaveBirths(left.ID, births)
 		if gone {
 			w.SaveRemnant(remnant)
 			return
 		}
 		w.SaveDescriptor(right.Desc)
 		w.SaveProgress(right)
-		w.SaveAncestry(right.Desc.ID, births, lineage)
+		w.SaveBirths(right.Desc.ID, births)
 	}})
 	r.DescriptorChanged()
 	if gone {
 		s.Leftovers.Remnants = append(s.Leftovers.Remnants, remnant)
 		return
 	}
-	born := s.adopt(*right, births, lineage)
+	born := s.adopt(*right, births)
 	if born == nil {
 		return
 	}

@@ -46,8 +46,6 @@ type Config struct {
 	Process ranges.ProcessID
 	// Incarnation may be that of the last start only if the disk cannot have gone back since.
 	Incarnation proof.Incarnation
-	// TrustDisk makes the node's replicas count as proved in every incarnation.
-	TrustDisk bool
 
 	FS     vfs.FS
 	LogDir string
@@ -80,24 +78,12 @@ type Config struct {
 	Copied bool
 	// Excused, if set, names the peers that a copy does not wait for. It must not block.
 	Excused func(ranges.NodeID) bool
-	// Replaced, if set, names the peers that have been succeeded or decommissioned, with no recovery. It must not block.
-	Replaced func(ranges.NodeID) bool
-	// Suspects, if set, names the peers that may have lost writes, although this node has no proof. It must not block.
-	Suspects func(ranges.NodeID) bool
 	// Synced, if set, is told the log's position after each sync, by a worker, before anything in it is acknowledged.
 	Synced func(ranges.LogPosition)
 	// Failover, if set, is told that a peer which serves requests may be about to be replaced. It must not block.
 	Failover func()
 	// Failed, if set, is told why Run is about to end, which a failed disk can put off for ever.
 	Failed func(error)
-}
-
-// Dialer is a Network that has to connect, and whose handshake shows whether the disk is old.
-type Dialer interface {
-	// Tried reports whether an attempt to connect to the node has ended, well or badly.
-	Tried(ranges.NodeID) bool
-	// Loading reports whether the node has lately answered that it is reading its files.
-	Loading(ranges.NodeID) bool
 }
 
 // Retention says how much of its log a node keeps.

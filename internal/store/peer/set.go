@@ -69,8 +69,6 @@ type Hooks struct {
 	FellSilent func(ranges.NodeID)
 	// SampleClock is shown the header of each frame that is heeded.
 	SampleClock func(from ranges.NodeID, h *health.Header, arrived clock.Mono)
-	// OldDisk is told of a peer that has taken part after losing what it acknowledged.
-	OldDisk func(ranges.NodeID)
 }
 
 // Replicas is the node's replicas, as the links see them.
@@ -112,7 +110,7 @@ func New(l *loop.Loop) *Set {
 	s := &Set{
 		loop:      l,
 		Self:      Self{StartedAt: l.Now.Mono, startPosition: l.Log.Position()},
-		Claims:    Claims{Own: proof.Claim{Incarnation: l.Incarnation, Trusted: l.TrustDisk, Copy: l.Copied}},
+		Claims:    Claims{Own: proof.Claim{Incarnation: l.Incarnation, Copy: l.Copied}},
 		Published: Published{HeartbeatsWanted: make(chan struct{}, 1)},
 	}
 	s.Heartbeats = s.newHeartbeats()

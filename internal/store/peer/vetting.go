@@ -3,38 +3,11 @@ package peer
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/store/loop"
 )
-
-// WitnessWait is the least time that a starting node gives a silent peer to say that its disk is
-// old, in a cluster that has not been finalized. Those that answer later are still heeded.
-const WitnessWait = time.Second
-
-// mayYetTestify reports whether a starting node must go on waiting for a peer's first frame. Only
-// the network's giving up tells a dead peer from a slow one, so no peer that it can reach is passed over.
-func (s *Set) mayYetTestify(l *Link) bool {
-	dialer, dials := s.loop.Network.(loop.Dialer)
-	return l.LatestAt == 0 && (s.loop.Now.Mono.Sub(s.Self.StartedAt) < WitnessWait || dials && !dialer.Tried(l.Node))
-}
-
-// awaitsLoading reports whether a starting node must wait for peers that are reading their files,
-// which can take any time. It need not if, in each of their ranges, every majority has a peer that it has heard.
-func (s *Set) awaitsLoading() bool {
-	dialer, dials := s.loop.Network.(loop.Dialer)
-	unheard := func(member ranges.Replica) bool {
-		l := s.Links.Find(member.Node)
-		return l == nil || l.LatestAt == 0
-	}
-	loading := func(member ranges.Replica) bool { return unheard(member) && dialer.Loading(member.Node) }
-	return dials && s.Hooks.Replicas.AnyRange(func(desc *ranges.Descriptor) bool {
-		return desc.Majority(unheard) && slices.ContainsFunc(desc.Replicas, loading)
-	})
-}
 
 // OnlyCopies says why a node whose peers are mostly copies cannot start, and what to do about it.
 func OnlyCopies(self ranges.NodeID) string {
@@ -72,10 +45,6 @@ func (s *Set) vet() {
 		return slices.ContainsFunc(s.Links, func(l *Link) bool { return missing(l) && s.isWitness(l) })
 	}
 	if copied && awaits(func(l *Link) bool { return l.LatestAt == 0 }) {
-		return
-	}
-	// Without proofs every voter counts at once, so this is the last chance to stop an old disk.
-	if !s.loop.Version.Allows(version.IncarnationProofs) && (awaits(s.mayYetTestify) || s.awaitsLoading()) {
 		return
 	}
 	warned := me.AmongCopies
@@ -166,9 +135,6 @@ func (s *Set) bothCurrent(l *Link, h *health.Header) bool {
 	// Our next frame tells it so.
 	if h.Process > highWater.Process && l.rolledBack != h.Process {
 		l.rolledBack = h.Process
-		if h.Synced > h.Started {
-			s.Hooks.OldDisk(l.Node)
-		}
 		s.loop.Logger.Warn("ignoring a peer whose disk is older than it was", "peer", l.Node)
 	}
 	return false

@@ -22,8 +22,7 @@ type Whereabouts struct {
 	Beside atomic.Uint64
 }
 
-// Elsewhere reports whether a peer is known to be on another machine. A node of release 0.2 names
-// none, and is trusted as that release trusts it: as a clock peer, and under any stamp.
+// Elsewhere reports whether a peer is known to be on another machine. Zero names none.
 func Elsewhere(theirs, ours clock.Machine) bool { return theirs != 0 && theirs != ours }
 
 // learn takes a process's answer.

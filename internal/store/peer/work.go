@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/balance"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 )
@@ -17,13 +16,4 @@ func (s *Set) SurveyWork() {
 	}
 	s.Planner.Region = s.Hooks.Replicas.Region()
 	s.Planner.Survey(peers, s.loop.Now.Mono)
-}
-
-// workToReport returns what a frame on the link says of this node's work.
-func (s *Set) workToReport(l *Link) health.Work {
-	work := s.Planner.ReportTo(&l.Balance)
-	if !s.loop.Version.Allows(version.Successions) {
-		work.Forecast = health.Forecast{}
-	}
-	return work
 }

@@ -7,7 +7,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/store/lifecycle"
 	"tallybrook.example/leasekeeper/internal/store/repair"
 	"tallybrook.example/leasekeeper/internal/store/replicas"
@@ -23,11 +22,8 @@ type Inventory struct {
 	Unproved bool
 	// Confirmed means that an operator has vouched for the disk.
 	Confirmed bool
-	// MarksLostKeys means that a range which is rebuilt now would refuse the keys that it lacks.
-	MarksLostKeys bool
-	// Epoch is the highest recovery epoch that is known for any key, and StartsEpochs says whether the cluster may use them.
-	Epoch        ranges.RecoveryEpoch
-	StartsEpochs bool
+	// Epoch is the highest recovery epoch that is known for any key.
+	Epoch ranges.RecoveryEpoch
 	// HeardMillisAgo has the age of the last frame from each peer that has sent one.
 	HeardMillisAgo map[uint32]int64
 }
@@ -53,8 +49,7 @@ func (s *Service) Inventory(ctx context.Context) (Inventory, error) {
 		all.Tombstones, all.LogStarts = maps.Clone(s.lifecycle.Tombstones), s.lifecycle.LeftoverLogStarts()
 		all.Unproved = s.loop.Copied && !s.peers.Self.Vetted
 		all.Confirmed = s.peers.Claims.Own.Confirmed
-		all.HeardMillisAgo, all.MarksLostKeys = s.peers.Links.HeardMillisAgo(s.loop.Now.Mono), s.loop.Version.Allows(version.LostKeys)
-		all.StartsEpochs = s.loop.Version.Allows(version.RecoveryEpochs)
+		all.HeardMillisAgo = s.peers.Links.HeardMillisAgo(s.loop.Now.Mono)
 		for _, known := range s.lifecycle.KnownEpochs() {
 			all.Epoch = max(all.Epoch, known.Epoch)
 		}

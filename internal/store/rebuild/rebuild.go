@@ -80,8 +80,6 @@ type Range struct {
 	// Spares are in key order, and stand in for keys that the copy has lost. What Seed writes
 	// there is left out with the damage.
 	Spares []*api.KeyValue
-	// MarkLost means that the cluster's version allows version.LostKeys, even if this node has yet to hear so.
-	MarkLost bool
 }
 
 // copyOf returns the state of the local keys that a range would be rebuilt from.
@@ -114,7 +112,6 @@ func (s *Service) Prepare(ctx context.Context, all []Range) error {
 	if err := s.loop.Engine.CheckRoomToFlush(); err != nil {
 		return err
 	}
-	var divided []replica.State
 	err := s.loop.OnLoop(ctx, func(done func(error)) {
 		for i := range all {
 			if err := s.prepare(&all[i]); err != nil {
@@ -122,37 +119,16 @@ func (s *Service) Prepare(ctx context.Context, all []Range) error {
 				return
 			}
 		}
-		divided = s.doubtedBeyond(all)
 		s.applier.AfterAll(func() { done(nil) })
 	})
 	if err != nil {
 		return err
 	}
-	for _, st := range divided {
-		whole := lifecycle.Keep{Remnant: state.Remnant{State: st, Span: st.Desc.Span}, Why: lifecycle.OfAnotherHistory}
-		if _, err := s.lifecycle.KeepHistory(s.loop.Engine, whole); err != nil {
-			return err
-		}
-	}
 	return s.loop.Engine.Flush()
 }
 
-// doubtedBeyond returns the doubted sources that have more keys than a range that is rebuilt from them. Those
-// keys become a remnant, which carries no doubt, and may be replaced by another history's.
-func (s *Service) doubtedBeyond(all []Range) (states []replica.State) {
-	for _, b := range all {
-		for _, e := range s.replicas.Overlapping(b.Desc) {
-			listed := slices.ContainsFunc(states, func(st replica.State) bool { return st.Desc.ID == e.Desc.ID })
-			if s.lifecycle.Doubted(e.Replica) && !b.Desc.Span.Covers(e.Desc.Span) && !listed {
-				states = append(states, e.Replica.State)
-			}
-		}
-	}
-	return states
-}
-
 func (s *Service) prepare(b *Range) error {
-	if b.Term != 0 && b.Desc.RecoveryEpoch() == 0 && s.loop.Version.Allows(version.RecoveryEpochs) {
+	if b.Term != 0 && b.Desc.RecoveryEpoch() == 0 {
 		return fmt.Errorf("range %d would start no recovery epoch, so nothing would stop its older replicas: use the recover command of release %s", b.Desc.ID, version.Release)
 	}
 	for _, e := range slices.Clone(s.replicas.Overlapping(b.Desc)) {
@@ -210,18 +186,11 @@ func (s *Service) Rebuild(ctx context.Context, source *Service, b Range) error {
 		staged.State.Mark = s.peers.Now()
 	}
 	// The cluster's own records are made again from the nodes' caches.
-	switch {
-	case b.Desc.System(), len(b.Spares) > 0:
-	case b.MarkLost || s.loop.Version.Allows(version.LostKeys):
+	if !b.Desc.System() && len(b.Spares) == 0 {
 		staged.MarkLost(leftOut)
-	case len(leftOut) > 0:
-		staged.Discard()
-		return fmt.Errorf("range %d would lose keys, which cannot be marked until 'leasekeeper upgrade finalize': use the recover command of release %s", b.Desc.ID, version.Release)
 	}
 	return s.loop.OnLoop(ctx, func(done func(error)) {
-		in := s.lifecycle.TrackCopy(staged, done)
-		in.FromOldFiles = source != s
-		in.StartInstall()
+		s.lifecycle.TrackCopy(staged, done).StartInstall()
 	})
 }
 
@@ -251,7 +220,7 @@ func (b *Range) restart(st replica.State) replica.State {
 }
 
 // KeepCopy saves one of the copies in old, a store of old files, in this store's directory.
-func (s *Service) KeepCopy(ctx context.Context, old *Service, held *api.RangeCopy, why lifecycle.Reason) error {
+func (s *Service) KeepCopy(ctx context.Context, old *Service, held *api.RangeCopy) error {
 	b := Range{Desc: ranges.FromProto(held.GetRange()), Source: held}
 	b.Desc.Span = keys.Span{Start: held.GetSpan().GetStart(), End: held.GetSpan().GetEnd()}
 	b.Desc.Generation++ // Only an earlier replica than the descriptor's applies its log.
@@ -267,6 +236,5 @@ func (s *Service) KeepCopy(ctx context.Context, old *Service, held *api.RangeCop
 	if err != nil {
 		return err
 	}
-	_, err = s.lifecycle.KeepHistory(old.loop.Engine, lifecycle.Keep{Remnant: state.Remnant{State: st, Span: b.Desc.Span}, Why: why})
-	return err
+	return s.lifecycle.KeepHistory(old.loop.Engine, lifecycle.Keep{Remnant: state.Remnant{State: st, Span: b.Desc.Span}, Why: lifecycle.OfAnOlderEpoch})
 }

@@ -111,7 +111,7 @@ func (b *borrower) tend() {
 	peers := b.peers(r)
 	overdue := s.loop.Now.Mono.Sub(b.movedAt) > LoanTimeout
 	if overdue && slices.ContainsFunc(peers, func(member ranges.Replica) bool { return b.standings[member.ID] == 0 }) {
-		b.standAside(r) // A peer that runs release 0.2 never stops, and never answers.
+		b.standAside(r) // Some peer has never answered.
 	}
 	switch {
 	case overdue && refused:

@@ -63,11 +63,11 @@ func (s *Service) restoreRecords() {
 	s.losses.restoring = true
 	mend := s.loop.Engine.MendingRecords()
 	for _, e := range s.replicas.All() {
-		desc, births, lineage := e.Replica.State.Desc, e.Replica.Births, e.Replica.Lineage
+		desc, births := e.Replica.State.Desc, e.Replica.Births
 		s.applier.ForceStops(desc)
 		e.Replica.Enqueue(apply.Task{Run: func(w *state.Writer) {
 			w.SaveDescriptor(desc)
-			w.SaveAncestry(desc.ID, births, lineage)
+			w.SaveBirths(desc.ID, births)
 		}})
 	}
 	s.lifecycle.SaveRemovals()

@@ -45,10 +45,10 @@ func (r *Upkeep) TakePins() {
 		if p.index != at.Applied.Index {
 			return false
 		}
-		births, lineage := r.Births, r.Lineage
+		births := r.Births
 		r.Enqueue(apply.Task{Alone: func() {
 			snap := s.loop.Engine.Snapshot(at, 0)
-			snap.Births, snap.Lineage = births, lineage
+			snap.Births = births
 			p.mu.Lock()
 			p.snap = snap
 			p.closeIfUnwanted()

@@ -203,7 +203,7 @@ func (v *salvage) add(piece state.Piece) {
 func (v *salvage) install() {
 	r := v.replica
 	v.end()
-	v.copy.State, v.copy.Births, v.copy.Lineage = r.State, r.Births, r.Lineage
+	v.copy.State, v.copy.Births = r.State, r.Births
 	v.copy.StartInstall()
 }
 

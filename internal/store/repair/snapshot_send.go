@@ -161,7 +161,7 @@ func (s *Service) sendSnapshot(o *outgoing) {
 			s.finishSnapshot(o, began, 0, err)
 			return
 		}
-		snap.To, snap.Urgent, snap.Doubted = o.to.ID, o.urgent(), s.lifecycle.SendsDoubted(r.Replica)
+		snap.To, snap.Urgent = o.to.ID, o.urgent()
 		s.loop.Network.SendSnapshot(o.to.Node, snap, func(err error) {
 			snap.Close()
 			s.loop.Post(func() { s.finishSnapshot(o, began, snap.State.Applied.Index, err) }, nil)

@@ -6,7 +6,6 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/cpu"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/balance"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/store/loop"
@@ -90,9 +89,6 @@ func (s *Set) chooseHeirs() {
 		}
 	}
 	s.Peers.Planner.Plan(leases)
-	if !s.Loop.Version.Allows(version.Successions) {
-		return
-	}
 	hastened := 0
 	for _, l := range leases {
 		if r := s.byID[l.Desc.ID]; r.LeaderState.heirs != l.Heirs {

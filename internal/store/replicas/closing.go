@@ -1,7 +1,6 @@
 package replicas
 
 import (
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
@@ -11,9 +10,6 @@ import (
 // that entry commits, no write can have a lower one, so a feed's marks pass a range that is idle.
 func (r *Replica) closeTime(c *replica.Command) {
 	s := r.Set
-	if !s.Loop.Version.Allows(version.Feeds) {
-		return
-	}
 	s.server.Timestamps.Observe(r.State.Time, s.Loop.Now.Mono)
 	now := s.server.Timestamps.Read(s.server.Now())
 	if p := r.Shared.Pipeline.Load(); p != nil {

@@ -3,7 +3,6 @@ package replicas
 import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
@@ -18,7 +17,7 @@ func (r *Replica) repeatDecline(m *consensus.Message) {
 	if k.declineAt == 0 || m.Kind != consensus.Append || s.Loop.Now.Mono < k.declineAt {
 		return
 	}
-	if k.declineAt = 0; !r.couldTakeOver() && s.Loop.Version.Allows(version.DeclinedLeases) {
+	if k.declineAt = 0; !r.couldTakeOver() {
 		k.declineAt = s.Loop.Now.Mono.Add(keeper.TimingOf(r.State.Desc).Piggyback())
 		r.notify(m.From, consensus.Decline)
 	}

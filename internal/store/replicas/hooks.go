@@ -14,8 +14,6 @@ import (
 type Lifecycle interface {
 	// ApplySplit follows the entry that has split right off r.
 	ApplySplit(r *Replica, right *replica.State)
-	// ApplyAcquisition follows the entry that has ended the lease of last, which was r's state.
-	ApplyAcquisition(r *Replica, last replica.State)
 	// ApplyRemoval follows the entry that has made desc, in which r has no place.
 	ApplyRemoval(r *Replica, desc *ranges.Descriptor)
 	// TellRemoved gives a replica that has left r's range the proof of that.

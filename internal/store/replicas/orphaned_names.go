@@ -65,7 +65,7 @@ func (r *Replica) quorumHas(at replica.Position, leader ranges.ReplicaID, acks m
 		case member.ID == leader:
 			return proof.Proved
 		case a.through.Term == at.Term && a.through.Index >= at.Index:
-			return r.weighBy(member.ID, a.claim, pending)
+			return r.State.Roll.Weigh(member.ID, a.claim, pending)
 		default:
 			return proof.Absent
 		}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -80,16 +79,7 @@ func (r *Replica) Weigh(id ranges.ReplicaID, claim proof.Claim) proof.Weight {
 		pending = r.loggedNames()
 	}
 	claim.Trusted = claim.Trusted || claim.Confirmed && r.overriding()
-	return r.weighBy(id, claim, pending)
-}
-
-// weighBy is proof.Roll.Weigh, by the replica's roll.
-func (r *Replica) weighBy(id ranges.ReplicaID, claim proof.Claim, pending []proof.Name) proof.Weight {
-	roll := r.State.Roll
-	if !roll.Strict && r.Set.Loop.Version.Allows(version.FinalizingClaims) {
-		roll = roll.OnceFinal(claim)
-	}
-	return roll.Weigh(id, claim, pending)
+	return r.State.Roll.Weigh(id, claim, pending)
 }
 
 // overriding includes the term before overrideTerm, in which the replica asks for pre-votes.
@@ -111,14 +101,14 @@ func (r *Replica) loggedNames() (names []proof.Name) {
 // Doubts returns the voters that a leader does not count as proved. For a follower it only
 // forecasts an election, in which a confirmed disk would count if it had to.
 func (r *Replica) Doubts() proof.Doubts {
-	return r.doubtsIf(r.LeaderState == nil && r.Set.Peers.Claims.Naming || r.overriding())
+	return r.doubtsIf(r.LeaderState == nil || r.overriding())
 }
 
 func (r *Replica) doubtsIf(confirmsCount bool) (doubts proof.Doubts) {
 	for _, member := range r.State.Desc.Replicas {
 		claim := r.Set.Peers.ClaimOf(member.Node)
-		claim.Trusted = claim.Trusted || claim.Confirmed && confirmsCount || r.Group.Gone(member.ID)
-		if w := r.weighBy(member.ID, claim, r.proving.pending); w != proof.Proved && member.Votes() {
+		claim.Trusted = claim.Confirmed && confirmsCount || r.Group.Gone(member.ID)
+		if w := r.State.Roll.Weigh(member.ID, claim, r.proving.pending); w != proof.Proved && member.Votes() {
 			doubts = append(doubts, proof.Doubt{Replica: member.ID, Weight: w})
 		}
 	}
@@ -127,22 +117,18 @@ func (r *Replica) doubtsIf(confirmsCount bool) (doubts proof.Doubts) {
 
 // proved reports whether a member counts by itself, with no operator's word.
 func (r *Replica) proved(member ranges.Replica) bool {
-	return r.weighBy(member.ID, r.Set.Peers.ClaimOf(member.Node), r.proving.pending) == proof.Proved
+	return r.State.Roll.Weigh(member.ID, r.Set.Peers.ClaimOf(member.Node), r.proving.pending) == proof.Proved
 }
 
 // ProvedCurrent reports whether this replica is known to remember all that it has acknowledged.
-// A range from release 0.2 counts a voter that it has not named, but that proves nothing of its disk.
 func (r *Replica) ProvedCurrent() bool {
-	roll := r.State.Roll
-	roll.Strict = true
-	return roll.Weigh(r.Self, r.Claim(), nil) == proof.Proved
+	return r.State.Roll.Weigh(r.Self, r.Claim(), nil) == proof.Proved
 }
 
 // enrolled reports whether a member is proved and waits for no name. Only then may the range
 // come to depend on it.
 func (r *Replica) enrolled(member ranges.Replica) bool {
-	claims := &r.Set.Peers.Claims
-	return r.proved(member) && (!claims.Naming || !r.State.Roll.Lacks(member, r.Set.Peers.ClaimOf(member.Node).Incarnation, nil))
+	return r.proved(member) && !r.State.Roll.Lacks(member, r.Set.Peers.ClaimOf(member.Node).Incarnation, nil)
 }
 
 // considerOverride runs before each campaign. An operator's word counts only as a last resort,
@@ -191,9 +177,6 @@ func (r *Replica) fenceOverride() {
 // may be out of date, and a copy that takes no part yet, whose original may still be running.
 func (r *Replica) missingNames() (names []proof.Name) {
 	s := r.Set
-	if !s.Peers.Claims.Naming {
-		return nil
-	}
 	for _, member := range r.State.Desc.Replicas {
 		i := s.Peers.ClaimOf(member.Node).Incarnation
 		if !r.State.Roll.Lacks(member, i, r.proving.pending) {
@@ -208,10 +191,9 @@ func (r *Replica) missingNames() (names []proof.Name) {
 
 // proposeNames logs c, which renews the lease or does nothing, with the given names.
 func (r *Replica) proposeNames(c *replica.Command, names []proof.Name, priority consensus.Priority) {
-	c.Kind, c.Names, c.SavedFirst = replica.Prove, names, r.Set.Loop.Version.Allows(version.SuppliedEntries)
-	if r.Propose(c, priority, Proposal{}); c.SavedFirst {
-		r.Group.SaveLastFirst()
-	}
+	c.Kind, c.Names, c.SavedFirst = replica.Prove, names, true
+	r.Propose(c, priority, Proposal{})
+	r.Group.SaveLastFirst()
 	// A follower counts the named replicas only once it knows of the commit, and may have to stand at any time.
 	r.Group.AnnounceLast()
 	r.proving.pending = append(r.proving.pending, names...)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 	"tallybrook.example/leasekeeper/internal/store/loop"
 	"tallybrook.example/leasekeeper/internal/store/peer"
@@ -22,9 +21,6 @@ type quorum struct {
 	members []ranges.ReplicaID
 	// trip is the round trip to the last of them.
 	trip time.Duration
-	// relayed means that followers pass a failed leader's last entries to each other. Without that the
-	// nearest, which is the likely successor, would lose its election for want of an entry that another had.
-	relayed bool
 }
 
 // priority says how soon a write must reach a follower that is trip away.
@@ -32,7 +28,7 @@ func (q *quorum) priority(follower ranges.ReplicaID, trip time.Duration) consens
 	switch {
 	case len(q.members) == 0:
 		return consensus.Urgent
-	case q.relayed && trip+2*peer.Soon < q.trip:
+	case trip+2*peer.Soon < q.trip:
 		return consensus.Soon // Its answer will still be here before the one that the commit waits for.
 	case slices.Contains(q.members, follower):
 		return consensus.Urgent
@@ -60,7 +56,7 @@ func (r *Replica) chooseQuorum() {
 		if last := needed - 1; needed < len(near) && trip(near[needed])-trip(near[last]) < sameDistance && link(near[needed]).Shared > link(near[last]).Shared {
 			near[last] = near[needed]
 		}
-		f.quorum = quorum{near[:needed], trip(near[needed-1]), r.Set.Loop.Version.Allows(version.RelayedEntries)}
+		f.quorum = quorum{near[:needed], trip(near[needed-1])}
 	} else {
 		f.quorum = quorum{members: near[:0]}
 	}

@@ -11,7 +11,6 @@ import (
 func TestOnlyTheNearestFollowersGetAWriteAtOnce(t *testing.T) {
 	const ms = time.Millisecond
 	spread := quorum{members: []ranges.ReplicaID{2, 3}, trip: 30 * ms}
-	relayed := quorum{members: spread.members, trip: spread.trip, relayed: true}
 	for _, c := range []struct {
 		name     string
 		quorum   quorum
@@ -19,11 +18,10 @@ func TestOnlyTheNearestFollowersGetAWriteAtOnce(t *testing.T) {
 		trip     time.Duration
 		want     consensus.Priority
 	}{
-		{"at home, where the successor is", spread, 2, ms, consensus.Urgent},
 		{"in the nearest region", spread, 3, 30 * ms, consensus.Urgent},
-		{"at home, once entries are relayed", relayed, 2, ms, consensus.Soon},
-		{"the one that the commit then waits for", relayed, 3, 30 * ms, consensus.Urgent},
-		{"a member with too little time in hand", relayed, 2, 12 * ms, consensus.Urgent},
+		{"at home, since entries are relayed", spread, 2, ms, consensus.Soon},
+		{"the one that the commit then waits for", spread, 3, 30 * ms, consensus.Urgent},
+		{"a member with too little time in hand", spread, 2, 12 * ms, consensus.Urgent},
 		{"its stand-in", spread, 4, 31 * ms, consensus.Soon},
 		{"in the farthest region", spread, 5, 75 * ms, consensus.Lazy},
 		{"the nearer member in one region", quorum{members: spread.members, trip: 2 * ms}, 2, ms, consensus.Urgent},

@@ -72,8 +72,8 @@ func (r *Replica) Report() stats.Report {
 		Term: r.Group.Standing().Term, Applied: r.State.Applied.Index,
 		Serving: r.Serving(), Preferred: s.preferred(desc),
 		Reason: r.Keeping.Reason, Load: r.load(), Size: r.State.Size, Unmeasured: r.State.Unmeasured, Damaged: r.Damaged(),
-		Unproved: !r.proved(r.Member(r.Self)), TrustsAny: r.State.Roll.TrustsAny(desc),
-		Lost: r.State.Lost,
+		Unproved: !r.proved(r.Member(r.Self)),
+		Lost:     r.State.Lost,
 	}
 	if r.State.Lease.Held() {
 		report.Holder = r.Member(r.State.Lease.Holder.Replica).Node

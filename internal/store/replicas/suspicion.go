@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -33,7 +32,6 @@ func (s *Set) prepareToReplace(leader *peer.Link) {
 	if s.Loop.Failover != nil && leader.Latest.Work.Load > 0 {
 		s.Loop.Failover()
 	}
-	relays := s.Loop.Version.Allows(version.RelayedEntries)
 	for r := range s.roster.ledBy(leader.Node, unsettled) {
 		if first := r.Keeping.firstInLine; first != 0 && r.Member(first).Node == leader.Node {
 			r.Poke() // The next in line need not wait for a successor that has itself gone quiet.
@@ -41,9 +39,7 @@ func (s *Set) prepareToReplace(leader *peer.Link) {
 		if ranges.NodeID(r.Shared.Leader.Load()) != leader.Node {
 			continue
 		}
-		if relays {
-			r.Group.Relay(leader.LatestAt.Add(-unevenFor))
-		}
+		r.Group.Relay(leader.LatestAt.Add(-unevenFor))
 		// A new holder serves nothing until its engine has its deferred writes.
 		if r.Keeping.succession.Load > 0 && keeper.FirstInLine(r.facts(), s.schedule.nodes) {
 			r.Cursor.ApplyDeferred()

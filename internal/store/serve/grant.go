@@ -8,7 +8,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/stamp"
 	"tallybrook.example/leasekeeper/internal/store/participant"
@@ -75,10 +74,9 @@ func (s *Server) stampOf(req *api.Request) stamp.Stamp {
 	if sample.GetNodeId() != uint32(s.loop.Node) || sample.GetProcess() != uint64(s.loop.Process) {
 		return stamp.Stamp{}
 	}
-	// A caller that names no machine may be on this one. Until an upgrade is final that would
-	// slow down every read from the previous release's nodes and clients.
+	// A caller that names no machine may be on this one.
 	machine := clock.Machine(req.Stamp.Machine)
-	local := machine == s.loop.Machine || machine == 0 && s.loop.Version.Allows(version.StampsNameMachines)
+	local := machine == s.loop.Machine || machine == 0
 	return stamp.Stamp{Sampled: clock.Mono(sample.GetNanos()), Elapsed: time.Duration(req.Stamp.ElapsedNanos), Local: local}
 }
 

@@ -1,15 +1,10 @@
 package serve
 
 import (
-	"bytes"
 	"fmt"
-	"slices"
-	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
-	"tallybrook.example/leasekeeper/internal/base/keys"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 )
 
@@ -69,36 +64,6 @@ func (p *Pipeline) followCaller(q *Request, now clock.Wall) *api.Response {
 		return Refusal(api.Code_CODE_UNAVAILABLE, p.Desc,
 			fmt.Sprintf("the request must follow timestamp %d, which is over %v ahead of this node's %d", seen, clock.MaxLead, timestamps.Read(now)))
 	}
-	if wait := purgeDelay(q.Request, now); wait > 0 && p.server.loop.Version.Allows(version.Feeds) {
-		refusal := Refusal(api.Code_CODE_OVERLOADED, nil, "a delete of a ledger's records that gives no timestamp to follow must wait out the clocks' skew")
-		refusal.Error.RetryAfterMillis = uint32(wait.Milliseconds() + 1)
-		return refusal
-	}
 	p.evaluator.Floor = max(seen, timestamps.Read(now)-1)
 	return nil
-}
-
-// purgeDelay returns how much longer a write from the archiver of release 0.2 must wait. That deletes
-// records once it has copied them to another range, and does not say what it has seen. Were the delete
-// stamped before the copy, a backup restored to a moment between them would have neither.
-//
-// The request's ID was made after the copy was acknowledged, so the copy's timestamp is at most
-// clock.MaxLead above the ID's time. An ID from further ahead than that says nothing of when it was made.
-func purgeDelay(req *api.Request, now clock.Wall) time.Duration {
-	if req.After != 0 || !purges(req.Batch) {
-		return 0
-	}
-	lead := time.Duration(req.Id.GetUnixMilli()-now.UnixMilli()) * time.Millisecond
-	if lead.Abs() > clock.MaxLead {
-		return 0
-	}
-	return lead + clock.MaxLead
-}
-
-// purges tells the archiver's deletes from an application's by their condition that no check of the account has begun.
-func purges(b *api.Batch) bool {
-	guarded := slices.ContainsFunc(b.GetConditions(), func(c *api.Condition) bool { return bytes.HasSuffix(c.GetKey(), []byte("}/checking")) })
-	return slices.ContainsFunc(b.GetThenOps(), func(op *api.Op) bool {
-		return guarded && (keys.IsArchivable(op.GetDelete().GetKey()) || keys.IsArchivable(op.GetDeleteRange().GetStart())) || purges(op.GetBatch())
-	})
 }

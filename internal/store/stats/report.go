@@ -30,8 +30,6 @@ type Report struct {
 	Damaged bool
 	// Unproved means that its node has rebooted, and that the range has not yet named the new incarnation.
 	Unproved bool
-	// TrustsAny means that the replica is from release 0.2, and has yet to learn the name of some voter.
-	TrustsAny bool
 	// Reason explains the keeper's latest decision.
 	Reason keeper.Reason
 	// Load is in requests a second. A follower sees only writes.

@@ -51,8 +51,8 @@ type Status struct {
 	// Conflicts counts the copies that have been saved here because they may have writes that the
 	// cluster lacks, until an operator deletes their files.
 	Conflicts int
-	// Untraced counts the files that are kept with no alarm, and Unsaved the copies that it has failed to save.
-	Untraced, Unsaved int
+	// Unsaved counts the copies that it has failed to save.
+	Unsaved int
 	// Unexamined means that files which the node has set aside may have writes that are saved nowhere else.
 	Unexamined bool
 	// Forked counts the replicas that have stopped because they met another history.

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"tallybrook.example/leasekeeper/internal/base/version"
 )
 
 // With two of five machines out, every range needs each of the other three. One of those is
@@ -41,7 +39,7 @@ func TestABareMajorityWithAnImpairedVoterKeepsItsLeases(t *testing.T) {
 }
 
 func (w *world) leaveBareMajority(impair func(*world, *machine)) {
-	w.found(layout{machines: 5, rangesPerRegion: 4, systemRanges: 2, delay: 35 * time.Millisecond, logEntries: 600, version: version.V3})
+	w.found(layout{machines: 5, rangesPerRegion: 4, systemRanges: 2, delay: 35 * time.Millisecond, logEntries: 600})
 	w.advance(2 * time.Second)
 	w.clients.begin(30)
 	c := &chaos{world: w}

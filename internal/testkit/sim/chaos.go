@@ -44,7 +44,7 @@ func (w *world) rage(length time.Duration) {
 	for _, change := range []change{splitRange, moveLease, moveReplica} {
 		c.repeat(pick(w, 100*time.Millisecond, 500*time.Millisecond, 2*time.Second), func() { w.operator.meddle(change) })
 	}
-	if w.layout.version == version.V2 {
+	if w.layout.version == version.Oldest && w.chance(0.5) {
 		w.upgrade(length)
 	}
 	w.followThrough(length)
@@ -52,7 +52,7 @@ func (w *world) rage(length time.Duration) {
 	if w.chance(0.5) {
 		w.bank.stragglers = true
 		w.bank.begin(pick(w, 3, 10, 25), pick(w, 3, 8, 20))
-	} else if w.layout.version != version.V2 && w.chance(0.5) {
+	} else if w.chance(0.5) {
 		w.bank.stragglers = true
 		w.ledgers.begin(pick(w, 2, 5, 10))
 	}

@@ -22,7 +22,7 @@ func (p *process) startDriver() {
 	send := func(req *api.Request, done func(*api.Response)) {
 		p.route(req, p.region, transact.StepTimeout, func() bool { return p.stopped }, func(resp *api.Response) { p.do(func() { done(resp) }) })
 	}
-	p.driver = transact.New(transact.Config{Send: send, Now: p.store.Server.Now, Version: p.gate, Logger: slog.New(logHandler{p.machine})})
+	p.driver = transact.New(transact.Config{Send: send, Now: p.store.Server.Now, Logger: slog.New(logHandler{p.machine})})
 	p.store.Server.Locks.Finish = func(record *txn.Record) {
 		p.tally.Adoptions++
 		p.driver.Finish(record)

@@ -7,7 +7,6 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/feed"
 	"tallybrook.example/leasekeeper/internal/store/changes"
 )
@@ -70,12 +69,11 @@ func (p *pull) send(req *api.PullRequest) {
 }
 
 func (p *pull) subscribe(req *api.PullRequest) error {
-	err := p.server.gate.Require(version.Feeds)
-	if err == nil && p.session == nil {
-		p.session, err = p.server.store.Changes.NewSession(req.Feed)
-	}
-	if err != nil {
-		return err
+	if p.session == nil {
+		var err error
+		if p.session, err = p.server.store.Changes.NewSession(req.Feed); err != nil {
+			return err
+		}
 	}
 	return p.session.Subscribe(req)
 }

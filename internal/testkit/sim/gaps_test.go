@@ -97,27 +97,16 @@ func TestAFeedResumesAfterEveryNodeHasBeenReplaced(t *testing.T) {
 }
 
 // Of the three nodes that run, only the west reaches both others, and it has missed a write.
-func TestABridgeThatIsBehindTakesALeaseDuringAnUpgrade(t *testing.T) {
+func TestABridgeThatIsBehindTakesALease(t *testing.T) {
 	t.Parallel()
-	said := words(t, "cluster machines=5 ranges=1 version=3; name E replica east/{00} east; name N replica east/{00} north; "+
+	said := words(t, "cluster machines=5 ranges=1; name E replica east/{00} east; name N replica east/{00} north; "+
 		"kill west; put east/{00} 7; kill E,N; cut east <-> north; advance 10s; start west; advance 10s; holder east/{00}; heal; recover")
-	var bug error
 	if strings.Contains(said[1], "not served") {
-		bug = fmt.Errorf("10 s after a majority could talk, %s", said[1])
+		t.Errorf("10 s after a majority could talk, %s", said[1])
 	}
-	known.Failure(t, "cut-links-before-finalizing", bug)
 	if said[2] != "every range is served in time" {
 		t.Errorf("once the faults are over, %s", said[2])
 	}
-}
-
-func TestLeasesComeToRestWhileLinksStayCutDuringAnUpgrade(t *testing.T) {
-	t.Parallel()
-	var bug error
-	if said := changesUnderCuts(t, "cluster machines=5 version=3", twoNodesWithOneLink); said != "no lease has changed" {
-		bug = fmt.Errorf("40 s after the cuts, %s", said)
-	}
-	known.Failure(t, "futile-offers-before-finalizing", bug)
 }
 
 // Two nodes are dead, and the cut then leaves only the west with a majority.

@@ -31,7 +31,7 @@ type layout struct {
 	// logEntries is about how many a node keeps.
 	logEntries int
 	ballast    bool
-	// trustDisks has every node count in each incarnation, which a restored disk makes unsafe.
+	// trustDisks has every marker outlast a reboot, which a restored disk makes unsafe.
 	trustDisks bool
 	// version is the cluster's version at the start, or zero for the latest.
 	version version.Cluster
@@ -118,7 +118,7 @@ func (m *machine) seed(descs []*ranges.Descriptor) {
 		}
 		writer.SaveDescriptor(desc)
 		first := replica.Initial(desc, revision)
-		first.Roll.Strict = m.gate.Allows(version.IncarnationProofs)
+		first.Roll.Strict = true
 		writer.SaveProgress(&first)
 		for g := range groupsOf(desc).all() {
 			writer.Put(g.space(), g.key(countKey), []byte("0"), revision)

@@ -76,21 +76,3 @@ func TestAMajorityThatNeedsMuchDataHasALeaseInTime(t *testing.T) {
 		t.Errorf("25 s after a majority was running, %s", said[1])
 	}
 }
-
-func TestAMajorityThatMissedFinalizingCountsNoRestoredDisk(t *testing.T) {
-	t.Parallel()
-	s := &script{world: newWorld(1), names: make(map[string]*machine)}
-	defer s.close()
-	v := attempt(func() {
-		s.run("repeat 1: cluster machines=5 version=2; put east/{00} 7; kill north; advance 2s; backup west; finalize east; advance 3s; " +
-			"put east/{00} 8; kill east,west; advance 2s; restore west image; start north; advance 5s; get east/{00}")
-	})
-	var err error
-	switch said := strings.Join(s.said, ", "); {
-	case !strings.HasPrefix(said, "put: 7, put: 8"), v != nil && !strings.Contains(v.what, "did under lease") && !strings.Contains(v.what, " has lease "):
-		t.Fatal(said, v)
-	case v != nil, strings.HasSuffix(said, "get: 7"):
-		err = fmt.Errorf("the range has forked: %s %v", said, v)
-	}
-	known.Failure(t, "majority-missed-finalizing", err)
-}

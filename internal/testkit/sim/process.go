@@ -77,10 +77,10 @@ func (m *machine) start() {
 	p.history = history.Open(m.disk.engine, historyDir, p.Now().Mono, slog.New(slog.DiscardHandler))
 	var err error
 	p.store, err = store.New(store.Config{
-		Node: m.node, Process: m.disk.process, FS: disk.Observe(m.disk.log, p.beforeSync, func() {}), LogDir: logDir, Engine: p.engine,
+		Node: m.node, Process: m.disk.process, FS: disk.Observe(m.disk.log, p.beforeSync), LogDir: logDir, Engine: p.engine,
 		History: p.history,
 		Clock:   p, Machine: clock.Machine(m.index + 1), Network: p, Workers: p, Scheduler: p, Logger: slog.New(logHandler{m}), Retention: m.layout.retention(), Copied: m.disk.copied,
-		Version: m.gate, Incarnation: m.marker.incarnation, TrustDisk: m.layout.trustDisks, CPU: p.readCPU,
+		Version: m.gate, Incarnation: m.marker.incarnation, CPU: p.readCPU,
 	})
 	if err != nil {
 		violated(0, "%v cannot start: %v", m, errors.Join(err, p.engine.Close()))
@@ -92,9 +92,6 @@ func (m *machine) start() {
 	p.store.Peers.SetDraining(m.draining)
 	if m.marker.confirmed {
 		p.store.Peers.Confirm()
-	}
-	if m.marker.finalizing {
-		p.store.Peers.Finalizing()
 	}
 	p.startDriver()
 	p.turn()

@@ -11,12 +11,15 @@ import (
 
 // marker is what a node keeps in its machine's memory. It outlasts a process, but not a reboot.
 type marker struct {
-	incarnation           proof.Incarnation
-	confirmed, finalizing bool
+	incarnation proof.Incarnation
+	confirmed   bool
 }
 
 // newMarker leaves the world's random numbers alone, so that a reboot changes no later draw.
 func (m *machine) newMarker(first bool) {
+	if !first && m.layout.trustDisks {
+		return
+	}
 	m.incarnations++
 	m.marker = marker{incarnation: proof.NewIncarnation(m.incarnations<<2, first)}
 }
@@ -67,8 +70,7 @@ func (o *operator) endWaits() {
 // rollBackUnseen restores an image of one voter's disk while the only nodes that saw its later
 // writes are out of reach. Together with the voters that missed those writes, it is a majority.
 func (c *chaos) rollBackUnseen() *fault {
-	// A cluster is safe from this only once its upgrade is final and its ranges have named every voter.
-	if c.layout.version == version.V2 || c.lostDisks+slices.Max(c.damaged[:]) >= maxLostDisks {
+	if c.lostDisks+slices.Max(c.damaged[:]) >= maxLostDisks {
 		return nil
 	}
 	c.lostDisks++
@@ -108,12 +110,7 @@ func (w *world) upgrade(within time.Duration) {
 // finalize tells the node that the upgrade is final. A real upgrade has raised every member's floor by then.
 func (m *machine) finalize() {
 	for _, member := range m.machines {
-		if member.gate.Advance(version.Stage{Floor: version.Latest}) {
-			member.marker.finalizing = true
-			if p := member.process; p != nil {
-				p.do(p.store.Peers.Finalizing)
-			}
-		}
+		member.gate.Advance(version.Stage{Floor: version.Latest})
 	}
 	m.gate.Raise(version.Latest)
 }
