@@ -442,6 +442,7 @@ type Op struct {
 	//	*Op_PutMany
 	//	*Op_Transaction
 	//	*Op_Step
+	//	*Op_Ledger
 	Op            isOp_Op `protobuf_oneof:"op"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -583,6 +584,15 @@ func (x *Op) GetStep() *Step {
 	return nil
 }
 
+func (x *Op) GetLedger() *LedgerOp {
+	if x != nil {
+		if x, ok := x.Op.(*Op_Ledger); ok {
+			return x.Ledger
+		}
+	}
+	return nil
+}
+
 type isOp_Op interface {
 	isOp_Op()
 }
@@ -633,6 +643,10 @@ type Op_Step struct {
 	Step *Step `protobuf:"bytes,11,opt,name=step,proto3,oneof"`
 }
 
+type Op_Ledger struct {
+	Ledger *LedgerOp `protobuf:"bytes,12,opt,name=ledger,proto3,oneof"`
+}
+
 func (*Op_Get) isOp_Op() {}
 
 func (*Op_Scan) isOp_Op() {}
@@ -654,6 +668,8 @@ func (*Op_PutMany) isOp_Op() {}
 func (*Op_Transaction) isOp_Op() {}
 
 func (*Op_Step) isOp_Op() {}
+
+func (*Op_Ledger) isOp_Op() {}
 
 // Transaction runs up to 100 parts atomically, each in a key group of its own. It is
 // alone in its batch, and its result is in OpResult.transaction. If a part's conditions
@@ -1565,7 +1581,11 @@ type Put struct {
 	KeepValue bool `protobuf:"varint,6,opt,name=keep_value,json=keepValue,proto3" json:"keep_value,omitempty"`
 	// If set, the 13 bytes of value that end at this offset, in the bytes as sent, are
 	// replaced by the store's clock in decimal. No splice may come after their start.
-	ClockEnd      uint32 `protobuf:"varint,14,opt,name=clock_end,json=clockEnd,proto3" json:"clock_end,omitempty"`
+	ClockEnd uint32 `protobuf:"varint,14,opt,name=clock_end,json=clockEnd,proto3" json:"clock_end,omitempty"`
+	// Stands for the call that the write belongs to, and stays with the key until its next write. A call
+	// that is sent again can thus tell its own write from another's. It is dropped until the upgrade
+	// from release 0.4 is final, and a backup does not have it.
+	Writer        uint64 `protobuf:"fixed64,15,opt,name=writer,proto3" json:"writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1645,6 +1665,13 @@ func (x *Put) GetKeepValue() bool {
 func (x *Put) GetClockEnd() uint32 {
 	if x != nil {
 		return x.ClockEnd
+	}
+	return 0
+}
+
+func (x *Put) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
 	}
 	return 0
 }
@@ -2035,6 +2062,7 @@ type OpResult struct {
 	Transaction *TransactionResult `protobuf:"bytes,7,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// Set for a Scan that asked, except by nodes of release 0.3 and earlier.
 	PendingPuts   *PendingPuts `protobuf:"bytes,8,opt,name=pending_puts,json=pendingPuts,proto3" json:"pending_puts,omitempty"`
+	Posted        *Posted      `protobuf:"bytes,9,opt,name=posted,proto3" json:"posted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2121,6 +2149,13 @@ func (x *OpResult) GetTransaction() *TransactionResult {
 func (x *OpResult) GetPendingPuts() *PendingPuts {
 	if x != nil {
 		return x.PendingPuts
+	}
+	return nil
+}
+
+func (x *OpResult) GetPosted() *Posted {
+	if x != nil {
+		return x.Posted
 	}
 	return nil
 }
@@ -2337,7 +2372,9 @@ type KeyValue struct {
 	CreateRevision int64                  `protobuf:"varint,3,opt,name=create_revision,json=createRevision,proto3" json:"create_revision,omitempty"`
 	ModRevision    int64                  `protobuf:"varint,4,opt,name=mod_revision,json=modRevision,proto3" json:"mod_revision,omitempty"`
 	// 1 when created, and one more for each write since.
-	Version       int64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	Version int64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	// As in Put.
+	Writer        uint64 `protobuf:"fixed64,6,opt,name=writer,proto3" json:"writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2407,11 +2444,18 @@ func (x *KeyValue) GetVersion() int64 {
 	return 0
 }
 
+func (x *KeyValue) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
+	}
+	return 0
+}
+
 var File_leasekeeper_v1_batch_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x1aleasekeeper/v1/batch.proto\x12\x0eleasekeeper.v1\"\x8a\x02\n" +
+	"\x1aleasekeeper/v1/batch.proto\x12\x0eleasekeeper.v1\x1a\x1eleasekeeper/v1/ledger_op.proto\"\x8a\x02\n" +
 	"\x05Batch\x129\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x19.leasekeeper.v1.ConditionR\n" +
@@ -2433,7 +2477,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x05field\x18\a \x01(\rR\x05field\x12\x16\n" +
 	"\x06fields\x18\b \x01(\rR\x06fields\x12\x1d\n" +
 	"\n" +
-	"clock_unit\x18\x0e \x01(\rR\tclockUnit\"\xa9\x04\n" +
+	"clock_unit\x18\x0e \x01(\rR\tclockUnit\"\xdd\x04\n" +
 	"\x02Op\x12'\n" +
 	"\x03get\x18\x01 \x01(\v2\x13.leasekeeper.v1.GetH\x00R\x03get\x12*\n" +
 	"\x04scan\x18\x02 \x01(\v2\x14.leasekeeper.v1.ScanH\x00R\x04scan\x12'\n" +
@@ -2446,7 +2490,8 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\bput_many\x18\t \x01(\v2\x17.leasekeeper.v1.PutManyH\x00R\aputMany\x12?\n" +
 	"\vtransaction\x18\n" +
 	" \x01(\v2\x1b.leasekeeper.v1.TransactionH\x00R\vtransaction\x12*\n" +
-	"\x04step\x18\v \x01(\v2\x14.leasekeeper.v1.StepH\x00R\x04stepB\x04\n" +
+	"\x04step\x18\v \x01(\v2\x14.leasekeeper.v1.StepH\x00R\x04step\x122\n" +
+	"\x06ledger\x18\f \x01(\v2\x18.leasekeeper.v1.LedgerOpH\x00R\x06ledgerB\x04\n" +
 	"\x02op\"\x86\x01\n" +
 	"\vTransaction\x12*\n" +
 	"\x05parts\x18\x01 \x03(\v2\x14.leasekeeper.v1.PartR\x05parts\x12#\n" +
@@ -2518,7 +2563,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"descending\x18\x06 \x01(\bR\n" +
 	"descendingB\n" +
 	"\n" +
-	"\b_sort_by\"\x88\x02\n" +
+	"\b_sort_by\"\xa0\x02\n" +
 	"\x03Put\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x127\n" +
@@ -2528,7 +2573,8 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x0freturn_previous\x18\x05 \x01(\bR\x0ereturnPrevious\x12\x1d\n" +
 	"\n" +
 	"keep_value\x18\x06 \x01(\bR\tkeepValue\x12\x1b\n" +
-	"\tclock_end\x18\x0e \x01(\rR\bclockEnd\"C\n" +
+	"\tclock_end\x18\x0e \x01(\rR\bclockEnd\x12\x16\n" +
+	"\x06writer\x18\x0f \x01(\x06R\x06writer\"C\n" +
 	"\x06Delete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12'\n" +
 	"\x0freturn_previous\x18\x02 \x01(\bR\x0ereturnPrevious\"t\n" +
@@ -2557,7 +2603,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\vBatchResult\x12\x1c\n" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x12)\n" +
 	"\x10failed_condition\x18\x02 \x01(\rR\x0ffailedCondition\x122\n" +
-	"\aresults\x18\x03 \x03(\v2\x18.leasekeeper.v1.OpResultR\aresults\"\xd7\x02\n" +
+	"\aresults\x18\x03 \x03(\v2\x18.leasekeeper.v1.OpResultR\aresults\"\x87\x03\n" +
 	"\bOpResult\x12*\n" +
 	"\x03kvs\x18\x01 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x03kvs\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x16\n" +
@@ -2566,7 +2612,8 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\fcount_resume\x18\x05 \x01(\fR\vcountResume\x12\x14\n" +
 	"\x05known\x18\x06 \x03(\rR\x05known\x12C\n" +
 	"\vtransaction\x18\a \x01(\v2!.leasekeeper.v1.TransactionResultR\vtransaction\x12>\n" +
-	"\fpending_puts\x18\b \x01(\v2\x1b.leasekeeper.v1.PendingPutsR\vpendingPuts\"+\n" +
+	"\fpending_puts\x18\b \x01(\v2\x1b.leasekeeper.v1.PendingPutsR\vpendingPuts\x12.\n" +
+	"\x06posted\x18\t \x01(\v2\x16.leasekeeper.v1.PostedR\x06posted\"+\n" +
 	"\vPendingPuts\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\rR\tpositions\"\xa5\x01\n" +
 	"\x11TransactionResult\x12\x1c\n" +
@@ -2583,13 +2630,14 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\brange_id\x18\x03 \x01(\x04R\arangeId\x12%\n" +
 	"\x0elease_sequence\x18\x04 \x01(\x04R\rleaseSequence\x12\x17\n" +
 	"\anode_id\x18\x05 \x01(\rR\x06nodeId\x12%\n" +
-	"\x0erecovery_epoch\x18\x06 \x01(\x04R\rrecoveryEpoch\"\x98\x01\n" +
+	"\x0erecovery_epoch\x18\x06 \x01(\x04R\rrecoveryEpoch\"\xb0\x01\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12'\n" +
 	"\x0fcreate_revision\x18\x03 \x01(\x03R\x0ecreateRevision\x12!\n" +
 	"\fmod_revision\x18\x04 \x01(\x03R\vmodRevision\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x03R\aversion*w\n" +
+	"\aversion\x18\x05 \x01(\x03R\aversion\x12\x16\n" +
+	"\x06writer\x18\x06 \x01(\x06R\x06writer*w\n" +
 	"\x06Target\x12\x12\n" +
 	"\x0eTARGET_VERSION\x10\x00\x12\x10\n" +
 	"\fTARGET_VALUE\x10\x01\x12\x1a\n" +
@@ -2659,6 +2707,8 @@ var file_leasekeeper_v1_batch_proto_goTypes = []any{
 	(*TransactionResult)(nil), // 26: leasekeeper.v1.TransactionResult
 	(*PartResult)(nil),        // 27: leasekeeper.v1.PartResult
 	(*KeyValue)(nil),          // 28: leasekeeper.v1.KeyValue
+	(*LedgerOp)(nil),          // 29: leasekeeper.v1.LedgerOp
+	(*Posted)(nil),            // 30: leasekeeper.v1.Posted
 }
 var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	4,  // 0: leasekeeper.v1.Batch.conditions:type_name -> leasekeeper.v1.Condition
@@ -2677,31 +2727,33 @@ var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	9,  // 13: leasekeeper.v1.Op.put_many:type_name -> leasekeeper.v1.PutMany
 	6,  // 14: leasekeeper.v1.Op.transaction:type_name -> leasekeeper.v1.Transaction
 	8,  // 15: leasekeeper.v1.Op.step:type_name -> leasekeeper.v1.Step
-	7,  // 16: leasekeeper.v1.Transaction.parts:type_name -> leasekeeper.v1.Part
-	3,  // 17: leasekeeper.v1.Part.batch:type_name -> leasekeeper.v1.Batch
-	2,  // 18: leasekeeper.v1.Step.verb:type_name -> leasekeeper.v1.Verb
-	7,  // 19: leasekeeper.v1.Step.part:type_name -> leasekeeper.v1.Part
-	10, // 20: leasekeeper.v1.PutMany.pairs:type_name -> leasekeeper.v1.Pair
-	28, // 21: leasekeeper.v1.Import.kvs:type_name -> leasekeeper.v1.KeyValue
-	13, // 22: leasekeeper.v1.Import.loss:type_name -> leasekeeper.v1.LossChange
-	12, // 23: leasekeeper.v1.Import.part:type_name -> leasekeeper.v1.PartRecord
-	22, // 24: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
-	17, // 25: leasekeeper.v1.Scan.selection:type_name -> leasekeeper.v1.Selection
-	0,  // 26: leasekeeper.v1.Selection.sort_by:type_name -> leasekeeper.v1.Target
-	22, // 27: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
-	22, // 28: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
-	24, // 29: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
-	28, // 30: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
-	23, // 31: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
-	26, // 32: leasekeeper.v1.OpResult.transaction:type_name -> leasekeeper.v1.TransactionResult
-	25, // 33: leasekeeper.v1.OpResult.pending_puts:type_name -> leasekeeper.v1.PendingPuts
-	27, // 34: leasekeeper.v1.TransactionResult.parts:type_name -> leasekeeper.v1.PartResult
-	23, // 35: leasekeeper.v1.PartResult.result:type_name -> leasekeeper.v1.BatchResult
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	29, // 16: leasekeeper.v1.Op.ledger:type_name -> leasekeeper.v1.LedgerOp
+	7,  // 17: leasekeeper.v1.Transaction.parts:type_name -> leasekeeper.v1.Part
+	3,  // 18: leasekeeper.v1.Part.batch:type_name -> leasekeeper.v1.Batch
+	2,  // 19: leasekeeper.v1.Step.verb:type_name -> leasekeeper.v1.Verb
+	7,  // 20: leasekeeper.v1.Step.part:type_name -> leasekeeper.v1.Part
+	10, // 21: leasekeeper.v1.PutMany.pairs:type_name -> leasekeeper.v1.Pair
+	28, // 22: leasekeeper.v1.Import.kvs:type_name -> leasekeeper.v1.KeyValue
+	13, // 23: leasekeeper.v1.Import.loss:type_name -> leasekeeper.v1.LossChange
+	12, // 24: leasekeeper.v1.Import.part:type_name -> leasekeeper.v1.PartRecord
+	22, // 25: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
+	17, // 26: leasekeeper.v1.Scan.selection:type_name -> leasekeeper.v1.Selection
+	0,  // 27: leasekeeper.v1.Selection.sort_by:type_name -> leasekeeper.v1.Target
+	22, // 28: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
+	22, // 29: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
+	24, // 30: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
+	28, // 31: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
+	23, // 32: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
+	26, // 33: leasekeeper.v1.OpResult.transaction:type_name -> leasekeeper.v1.TransactionResult
+	25, // 34: leasekeeper.v1.OpResult.pending_puts:type_name -> leasekeeper.v1.PendingPuts
+	30, // 35: leasekeeper.v1.OpResult.posted:type_name -> leasekeeper.v1.Posted
+	27, // 36: leasekeeper.v1.TransactionResult.parts:type_name -> leasekeeper.v1.PartResult
+	23, // 37: leasekeeper.v1.PartResult.result:type_name -> leasekeeper.v1.BatchResult
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_batch_proto_init() }
@@ -2709,6 +2761,7 @@ func file_leasekeeper_v1_batch_proto_init() {
 	if File_leasekeeper_v1_batch_proto != nil {
 		return
 	}
+	file_leasekeeper_v1_ledger_op_proto_init()
 	file_leasekeeper_v1_batch_proto_msgTypes[2].OneofWrappers = []any{
 		(*Op_Get)(nil),
 		(*Op_Scan)(nil),
@@ -2721,6 +2774,7 @@ func file_leasekeeper_v1_batch_proto_init() {
 		(*Op_PutMany)(nil),
 		(*Op_Transaction)(nil),
 		(*Op_Step)(nil),
+		(*Op_Ledger)(nil),
 	}
 	file_leasekeeper_v1_batch_proto_msgTypes[14].OneofWrappers = []any{}
 	file_leasekeeper_v1_batch_proto_msgTypes[18].OneofWrappers = []any{}

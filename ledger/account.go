@@ -4,12 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"regexp"
 	"strconv"
 	"strings"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // The errors that an account's state causes. A call that gets one has changed nothing. Only ErrClosed is final:
@@ -28,10 +28,7 @@ var (
 // currencyKey has the account's currency. It is missing until Open, and then never changes.
 const currencyKey = "}/currency"
 
-// closedMark is the count of bytes written in a closed account's head. Every post of every release
-// adds to that count, so the store undoes it with an overflow. Closing thus adds nothing to a post's
-// cost, and programs of release 0.2 can still read, check and archive the account.
-const closedMark = math.MaxInt64
+const closedMark = account.ClosedMark
 
 func (h head) exists() bool { return h.created != 0 }
 func (h head) closed() bool { return h.written == closedMark }

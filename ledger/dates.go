@@ -11,17 +11,17 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // An entry's date is the day on which it was committed. Most entries have that in their own time. For
 // the others the group has day marks, each of which says how many entries there were at some moment of
 // its day. Marks also bound the dates of all entries, so no clock can add to a day that has been reported.
 const (
-	// todayKey has the day of the latest mark.
-	todayKey = "}/today"
-	dayMarks = "}/day/" // + the day: the number of the latest entry when the mark was made
+	todayKey = account.TodayKey
+	dayMarks = account.DayMarks
 
-	dayDigits = 7
+	dayDigits = account.DayDigits
 	oneDay    = 24 * time.Hour
 )
 

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // storedKeys reads a file of testdata/format-1, which has a quoted key and value on each line.
@@ -42,7 +43,7 @@ func format1Keys(count, archived int64) map[string]string {
 		}
 		_, e := nth(n)
 		values[k.entry(entries, n)] = fmt.Sprintf("%d %d %d %s%s", e.Balance, e.Amount, len(e.ID), e.ID, e.Data)
-		values[k.id(ids, e.ID)] = fmt.Sprintf("%d %d %s", n, e.Balance, digestOf(e.Amount, e.Data))
+		values[k.id(ids, e.ID)] = fmt.Sprintf("%d %d %s", n, e.Balance, account.DigestOf(e.Amount, e.Data))
 	}
 	return values
 }

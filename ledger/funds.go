@@ -5,26 +5,21 @@ import (
 	"errors"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // Floors apply to what is available, which is the balance less what is held. An account gets a counter for
 // that with its first hold, and is then called holding. Other accounts' posts thus pay nothing for holds.
 
-// fundsKey has a holding account's counters.
-const fundsKey = "}/funds"
-
 const (
-	availableField = iota
-	heldField
-	openHoldsField
-	// fundsWrittenField goes on with the count that the head's writtenField had.
-	fundsWrittenField
-	fundsFields
+	fundsKey          = account.FundsKey
+	availableField    = account.AvailableField
+	heldField         = account.HeldField
+	openHoldsField    = account.OpenHoldsField
+	fundsWrittenField = account.FundsWrittenField
+	fundsFields       = account.FundsFields
+	holdingMark       = account.HoldingMark
 )
-
-// holdingMark is the count of bytes written in a holding account's head. Like closedMark, it makes the store undo a post
-// that adds to that count. So a program that knows nothing of the account's holds cannot spend what they have reserved.
-const holdingMark = closedMark - 1
 
 func (k keys) funds(index int) client.Field {
 	return client.Field{Key: k.of(fundsKey), Index: index, Count: fundsFields}

@@ -6,19 +6,19 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
-// The fields of a merchant's head. They share one key, so a post looks up and writes
-// only that one. Format 1 had a bare balance there, and its Add refuses any other
-// value, so no post of format 1 can apply to a merchant of format 2.
+// The fields of a merchant's head. Format 1 had a bare balance there, and its Add refuses
+// any other value, so no post of format 1 can apply to a merchant of format 2.
 const (
-	balanceField = iota
-	seqField
-	latestField
-	writtenField
-	copiedField
-	purgedField
-	headFields
+	balanceField = account.BalanceField
+	seqField     = account.SeqField
+	latestField  = account.LatestField
+	writtenField = account.WrittenField
+	copiedField  = account.CopiedField
+	purgedField  = account.PurgedField
+	headFields   = account.HeadFields
 )
 
 // head is a merchant's counters at one instant. All are 0 for a new merchant.
@@ -69,12 +69,12 @@ func (m Merchant) parseNumbers(found *client.OpResult, numbers ...*int64) (onlyF
 	}
 	var room [128]byte
 	value := append(append(room[:0], found.Kvs[0].Value...), ' ')
-	rest, ok := cutNumbers(value, numbers[0])
+	rest, ok := account.CutNumbers(value, numbers[0])
 	if ok && len(rest) == 0 {
 		return true, nil
 	}
 	if ok {
-		rest, ok = cutNumbers(rest, numbers[1:]...)
+		rest, ok = account.CutNumbers(rest, numbers[1:]...)
 	}
 	if !ok || len(rest) > 0 {
 		return false, m.notNumbers(string(found.Kvs[0].Key))

@@ -8,13 +8,14 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 const (
 	// MaxHoldTime is the longest that a hold may last.
-	MaxHoldTime = 366 * oneDay
+	MaxHoldTime = account.MaxHoldTime
 	// MaxOpenHolds is the most that one account may have. They stay in its key group, where that many take about 15 MB.
-	MaxOpenHolds = 100_000
+	MaxOpenHolds = account.MaxOpenHolds
 )
 
 var (
@@ -41,7 +42,7 @@ type HoldState string
 
 // A hold is open until it reaches exactly one of the other states.
 const (
-	HoldOpen     HoldState = "open"
+	HoldOpen     HoldState = account.WordOpen
 	HoldCaptured HoldState = "captured"
 	HoldVoided   HoldState = "voided"
 	HoldExpired  HoldState = "expired"
@@ -72,10 +73,14 @@ func (l *Ledger) Hold(ctx context.Context, m Merchant, h Hold) (HoldReceipt, err
 	if err != nil {
 		return HoldReceipt{}, err
 	}
+	if l.typed() {
+		first, err := l.submit(ctx, m, h.proto())
+		return first.hold, err
+	}
 	a.ID, a.content, a.hold = holdAnswerID(h.ID), holdDigest(h.Amount, holdDeclined), &h
 	switch record, verdict, err := l.firstAnswer(ctx, m, &a); {
 	case errors.Is(err, client.ErrOutOfBounds):
-		return HoldReceipt{}, fmt.Errorf("%w: %s already has the limit of %d open holds", client.ErrOverloaded, m.Name(), MaxOpenHolds)
+		return HoldReceipt{}, m.tooManyHolds()
 	case err != nil:
 		return HoldReceipt{}, err
 	case record != nil:
@@ -85,6 +90,10 @@ func (l *Ledger) Hold(ctx context.Context, m Merchant, h Hold) (HoldReceipt, err
 	default:
 		return HoldReceipt{State: HoldOpen, Expires: time.UnixMilli(verdict.Batch.Results[addHoldTime].Number).UTC()}, nil
 	}
+}
+
+func (m Merchant) tooManyHolds() error {
+	return fmt.Errorf("%w: %s already has the limit of %d open holds", client.ErrOverloaded, m.Name(), MaxOpenHolds)
 }
 
 // repeatHold answers a hold whose ID has a record already.

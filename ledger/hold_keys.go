@@ -10,30 +10,29 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // An open hold has two keys. Capture, void and expiry each end it on condition that the first still
 // has its amount, so exactly one of them does.
 const (
-	// openHolds has "AMOUNT EXPIRES". A capture cannot delete, so it leaves an amount of 0 for a moment.
-	openHolds = "}/hold/" // + ID
-	// dueHolds has the amounts in the order in which the holds expire. A capture leaves 0 there too.
-	dueHolds = "}/due/" // + EXPIRES + ID
+	openHolds = account.OpenHolds
+	dueHolds  = account.DueHolds
 
 	holdAmountField, holdExpiresField, holdFields = 0, 1, 2
 )
 
 // A hold's first answer and its end are notes. That answer is a digest of the amount, so only a repeat can
 // read it. A decline therefore has a note of its own from release 0.4 on, which tells it from a hold that is lost.
-func holdAnswerID(id string) string  { return notePrefix + "?" + id }
-func holdEndID(id string) string     { return notePrefix + "." + id }
-func holdDeclineID(id string) string { return notePrefix + "-" + id }
+func holdAnswerID(id string) string  { return account.HoldAnswerNote + id }
+func holdEndID(id string) string     { return account.HoldEndNote + id }
+func holdDeclineID(id string) string { return account.HoldDeclineNote + id }
 
 // holdDeclined is the first answer of a hold that was never open.
-const holdDeclined HoldState = "declined"
+const holdDeclined HoldState = account.WordDeclined
 
 // holdDigest is the content of a hold's first answer.
-func holdDigest(amount int64, state HoldState) digest { return digestOf(amount, []byte(state)) }
+func holdDigest(amount int64, state HoldState) digest { return account.DigestOf(amount, []byte(state)) }
 
 // storedHold is a hold as its keys have it. Its amount is 0 unless it is open.
 type storedHold struct {
@@ -52,7 +51,7 @@ func (k keys) hold(id string, index int) client.Field {
 }
 
 func (k keys) due(expires int64, id string) string {
-	return string(appendPadded([]byte(k.of(dueHolds)), expires, client.ClockDigits)) + id
+	return string(account.AppendPadded([]byte(k.of(dueHolds)), expires, client.ClockDigits)) + id
 }
 
 // addHoldTime is the position in placeHold of the operation whose result is the time of expiry.

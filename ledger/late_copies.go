@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // A copy into the archive has no condition, so one from a history that a recovery has lost can
@@ -23,7 +24,7 @@ const (
 // old disk. A recovery takes both above every earlier one. So of the copies of something that has
 // left the group, the last in key order is of the history that has survived.
 func (v move) stamp(original *client.KeyValue) string {
-	return string(appendPadded([]byte(stampMark), max(original.ModRevision, int64(v.asOf)), stampDigits))
+	return string(account.AppendPadded([]byte(stampMark), max(original.ModRevision, int64(v.asOf)), stampDigits))
 }
 
 // unstamped returns an entry's key without its stamp, if it has one.

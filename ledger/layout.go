@@ -2,41 +2,38 @@ package ledger
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"strconv"
 	"time"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // What follows REGION/{NNNNNNNN in a merchant's keys. docs/formats.md
 // specifies their values, and the batches that write them.
 const (
 	// The live keys share one key group, so one batch can use them all.
-	headKey     = "}/balance" // the balance, and the merchant's other counters
-	liveEntries = "}/e/"      // + seq: the entry
-	liveIDs     = "}/id/"     // + ID: the first answer
+	headKey     = account.HeadKey
+	liveEntries = account.Entries
+	liveIDs     = account.IDs
+	refusedKey  = account.RefusedKey
+	checkedKey  = account.CheckedKey
 
-	// refusedKey counts the first answers that made no entry. It is missing until there is one.
-	refusedKey = "}/refused"
 	// listedKey names the last of the refusalLists. It is missing until there is one.
 	listedKey = "}/listed"
 	// movedKey has the fingerprint of the entries that have left. It is missing until one has.
 	movedKey = "}/moved"
 	// sweepKey exists while a client archives in the background.
 	sweepKey = "}/sweep"
-	// checkedKey exists once the group has been checked against its archive after a recovery.
-	checkedKey = "}/checked"
 	// checkingKey is as checkedKey, and is raised when a check begins.
 	checkingKey = "}/checking"
 
 	// Format 1 kept the latest entry's number and the archive's mark in keys of
 	// their own. Format 2 has no seq, and leaves the fence in the other.
 	seqKey      = "}/seq"
-	archivedKey = "}/archived"
+	archivedKey = account.FenceKey
 
 	// The archive's keys leave the brace open. Each is then a key group of its
 	// own, and ranges can split anywhere among them. '~' sorts after '}', which
@@ -49,23 +46,20 @@ const (
 	refusalLists = "~declined/" // + a listName
 )
 
-// fence is the value of archivedKey. It is not a number, so an Archive of format 1
-// stops at it. That one would delete IDs without telling posts of format 2.
-const fence = "v2"
-
 const (
-	merchantDigits = 8
-	// Twelve digits last six years at 5,000 posts a second.
-	seqDigits = 12
-	maxSeq    = 999_999_999_998
+	fence          = account.Fence
+	merchantDigits = account.NumberDigits
+	seqDigits      = account.SeqDigits
+	maxSeq         = account.MaxSeq
 )
 
 // keys is REGION/{NNNNNNNN, which starts every key of one merchant.
 type keys string
 
-func (m Merchant) keys() keys {
-	b := append(append(make([]byte, 0, 48), m.Region...), "/{"...)
-	return keys(appendPadded(b, int64(m.Number), merchantDigits))
+func (m Merchant) keys() keys { return keys(m.appendKeys(make([]byte, 0, 48))) }
+
+func (m Merchant) appendKeys(b []byte) []byte {
+	return account.AppendPadded(append(append(b, m.Region...), "/{"...), int64(m.Number), merchantDigits)
 }
 
 func (k keys) of(name string) string { return string(k) + name }
@@ -86,7 +80,7 @@ func (k keys) ids(place, first, end string) client.Span {
 func (k keys) nameIn(place string, key []byte) string { return string(key[len(k)+len(place):]) }
 
 func (k keys) entry(place string, seq int64) string {
-	return string(k) + place + string(appendPadded(make([]byte, 0, seqDigits), seq, seqDigits))
+	return string(k) + place + string(account.AppendPadded(make([]byte, 0, seqDigits), seq, seqDigits))
 }
 
 // entries returns the span of the entries from first to last.
@@ -94,19 +88,7 @@ func (k keys) entries(place string, first, last int64) client.Span {
 	return client.Span{Start: k.entry(place, first), End: k.entry(place, last+1)}
 }
 
-func appendPadded(b []byte, n int64, width int) []byte {
-	var buf [20]byte
-	digits := strconv.AppendInt(buf[:0], n, 10)
-	for range width - len(digits) {
-		b = append(b, '0')
-	}
-	return append(b, digits...)
-}
-
-// An entry's value is "v2 BALANCE LATEST TIME AMOUNT IDLENGTH IDDATA". In format 1
-// it was "BALANCE AMOUNT IDLENGTH IDDATA". The tag is not a number, so a reader of
-// format 1 refuses the entry, and does not take a time for an amount.
-const entryTag = "v2 "
+const entryTag = account.EntryTag
 
 // Where the store puts two numbers into what entryTemplate returns.
 const (
@@ -120,11 +102,9 @@ type timing int
 
 const (
 	timeOfEarlierRelease timing = 0
-	timeOfCommit         timing = 1 + client.ClockDigits
-	// timeOfLeg is a time of commit too. It also says that the data starts with the name of a transfer.
-	timeOfLeg timing = 2 + client.ClockDigits
-	// timeOfPoster leaves a 0 in front of the last millisecond of the year 9999.
-	timeOfPoster timing = 16
+	timeOfCommit         timing = account.WidthOfCommit
+	timeOfLeg            timing = account.WidthOfLeg
+	timeOfPoster         timing = account.WidthOfPoster
 )
 
 func (t timing) isOfCommit() bool { return t == timeOfCommit || t == timeOfLeg }
@@ -148,7 +128,7 @@ const captureMark = "0"
 
 func entryTemplate(p Posting, whose timing, ofCapture bool, count legCount) []byte {
 	b := append(make([]byte, 0, templateRoom+count.legs+len(p.ID)+len(p.Data)), entryTag+"  "...)
-	b = appendPadded(b, max(0, p.Time.UnixMilli()), int(whose))
+	b = account.AppendPadded(b, max(0, p.Time.UnixMilli()), int(whose))
 	b = append(count.appendAmount(append(b, ' '), p.Amount), ' ')
 	if ofCapture {
 		b = append(b, captureMark...)
@@ -157,16 +137,10 @@ func entryTemplate(p Posting, whose timing, ofCapture bool, count legCount) []by
 	return append(append(append(b, ' '), p.ID...), p.Data...)
 }
 
-// checkSize refuses an entry that the store might. It allows for the longest time, so
-// that every copy of a post gets the same answer. The error matches the store's too.
+// checkSize refuses an entry that the store would. The error matches the store's too.
 func (p Posting) checkSize() error {
-	// The store allows for the longest number in each of the entry's two splices.
-	const maxValue, spliced = 1 << 20, 2 * len("-9223372036854775808")
-	if templateRoom+len(p.ID)+spliced+len(p.Data) <= maxValue {
-		return nil
-	}
-	if size := len(entryTemplate(Posting{ID: p.ID, Amount: p.Amount}, timeOfPoster, false, legCount{})) + spliced + len(p.Data); size > maxValue {
-		return fmt.Errorf("%w: %w: the entry could have %d bytes, and the limit is %d", ErrInvalid, client.ErrInvalid, size, maxValue)
+	if err := account.CheckSize(p.Amount, len(p.ID), len(p.Data)); err != nil {
+		return fmt.Errorf("%w: %w: %w", ErrInvalid, client.ErrInvalid, err)
 	}
 	return nil
 }
@@ -187,20 +161,20 @@ func (m Merchant) parseEntry(kv *client.KeyValue) (storedEntry, error) {
 	var ok bool
 	rest, timed := bytes.CutPrefix(kv.Value, []byte(entryTag))
 	if timed {
-		rest, _ = cutNumbers(rest, &e.Balance, &e.latest) // A failure leaves nothing, and so fails the next.
+		rest, _ = account.CutNumbers(rest, &e.Balance, &e.latest) // A failure leaves nothing, and so fails the next.
 		e.timing = timingOf(rest)
-		if rest, _ = cutNumbers(rest, &unixMilli); e.timing == timeOfLeg {
+		if rest, _ = account.CutNumbers(rest, &unixMilli); e.timing == timeOfLeg {
 			e.count = legCountOf(rest)
 		}
-		rest, _ = cutNumbers(rest, &e.Amount)
+		rest, _ = account.CutNumbers(rest, &e.Amount)
 		e.Capture = e.timing == timeOfLeg && bytes.HasPrefix(rest, []byte(captureMark))
-		rest, ok = cutNumbers(rest, &idLength)
+		rest, ok = account.CutNumbers(rest, &idLength)
 		e.Time = time.UnixMilli(unixMilli).UTC()
 	} else {
-		rest, ok = cutNumbers(rest, &e.Balance, &e.Amount, &idLength)
+		rest, ok = account.CutNumbers(rest, &e.Balance, &e.Amount, &idLength)
 	}
 	key := unstamped(kv.Key)
-	seq, err := parseNumber(key[len(key)-seqDigits:])
+	seq, err := account.ParseNumber(key[len(key)-seqDigits:])
 	if err != nil || !ok || idLength < 0 || idLength > int64(len(rest)) {
 		return storedEntry{}, m.damaged("%q is not an entry", kv.Key)
 	}
@@ -214,25 +188,15 @@ func (m Merchant) parseEntry(kv *client.KeyValue) (storedEntry, error) {
 	return e, nil
 }
 
-// digest stands for a post's content in the record of its ID, so that a repeat
-// is judged without a second copy of the data or a second read.
-type digest [16]byte
-
-func digestOf(amount int64, data []byte) digest {
-	var b [8 + sha256.Size]byte
-	binary.BigEndian.PutUint64(b[:], uint64(amount))
-	*(*[sha256.Size]byte)(b[8:]) = sha256.Sum256(data)
-	sum := sha256.Sum256(b[:])
-	return digest(sum[:])
-}
+type digest = account.Digest
 
 // refusal is why a post made no entry. It starts the record of the post's ID, where
 // a reader of format 1 needs a number, so that reader fails and does not post.
 type refusal string
 
 const (
-	declined   refusal = "declined "
-	overflowed refusal = "overflow "
+	declined   refusal = account.Declined
+	overflowed refusal = account.Overflowed
 )
 
 func (r refusal) record(content digest) []byte { return append([]byte(r), content[:]...) }
@@ -255,7 +219,7 @@ type idRecord struct {
 
 // recordOf returns the record that the post of e wrote, if e is as it was posted.
 func recordOf(e Entry) idRecord {
-	return idRecord{seq: e.Seq, balance: e.Balance, content: digestOf(e.Amount, e.storedData())}
+	return idRecord{seq: e.Seq, balance: e.Balance, content: account.DigestOf(e.Amount, e.storedData())}
 }
 
 // A check leaves a void record in the archive in place of a lost history's. It reads as the receipt of an
@@ -281,42 +245,9 @@ func (m Merchant) parseIDRecord(id string, value []byte) (idRecord, error) {
 			r.seq = voidSeq
 			return r, nil
 		}
-		if rest, ok := cutNumbers(value[:front], &r.seq, &r.balance); ok && len(rest) == 0 {
+		if rest, ok := account.CutNumbers(value[:front], &r.seq, &r.balance); ok && len(rest) == 0 {
 			return r, nil
 		}
 	}
 	return idRecord{}, m.damaged("the record of ID %q cannot be read", id)
-}
-
-// cutNumbers fills numbers from the start of b, where a space follows each.
-func cutNumbers(b []byte, numbers ...*int64) (rest []byte, ok bool) {
-	for _, number := range numbers {
-		space := bytes.IndexByte(b, ' ')
-		if space < 0 {
-			return nil, false
-		}
-		n, err := parseNumber(b[:space])
-		if err != nil {
-			return nil, false
-		}
-		*number, b = n, b[space+1:]
-	}
-	return b, true
-}
-
-// parseNumber is strconv.ParseInt, and is quicker for a number that is too short to overflow. A list has hundreds.
-func parseNumber(text []byte) (n int64, _ error) {
-	const safeDigits = 18
-	digits, negative := bytes.CutPrefix(text, []byte{'-'})
-	plain := 0 < len(digits) && len(digits) <= safeDigits
-	for _, c := range digits {
-		n, plain = 10*n+int64(c-'0'), plain && c-'0' <= 9
-	}
-	switch {
-	case !plain:
-		return strconv.ParseInt(string(text), 10, 64)
-	case negative:
-		return -n, nil
-	}
-	return n, nil
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"strconv"
 	"testing"
+
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 func FuzzAnAmountKeepsItsValueAndItsCountOfLegs(f *testing.F) {
@@ -16,7 +18,7 @@ func FuzzAnAmountKeepsItsValueAndItsCountOfLegs(f *testing.F) {
 		text := count.appendAmount(nil, amount)
 		earlier, err := strconv.ParseInt(string(text), 10, 64) // This is how releases 0.2 and 0.3 read it.
 		value, got := append(append(text, ' '), rest...), int64(0)
-		if _, ok := cutNumbers(value, &got); !ok || err != nil || got != amount || earlier != amount || legCountOf(value) != count {
+		if _, ok := account.CutNumbers(value, &got); !ok || err != nil || got != amount || earlier != amount || legCountOf(value) != count {
 			t.Errorf("%q reads as %d and %+v", value, got, legCountOf(value))
 		}
 		if legCountOf(rest).legs < 0 {

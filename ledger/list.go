@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
 )
 
@@ -64,6 +65,23 @@ func (list *listing) rest() client.ScanOptions {
 	return client.ScanOptions{Reverse: true, MaxKeys: list.limit - len(list.entries)}
 }
 
+// readLive reads the newest of the key group's entries from first to last.
+func (list *listing) readLive(ctx context.Context, first, last int64) (*client.OpResult, error) {
+	if !list.l.typed() {
+		found, err := list.read(ctx, client.Scan(list.m.keys().entries(liveEntries, first, last), list.rest()))
+		if err != nil {
+			return nil, err
+		}
+		return found[0], nil
+	}
+	read := &api.ReadEntries{First: first, Last: last, Limit: uint32(list.rest().MaxKeys)}
+	found, result, err := list.l.do(ctx, list.m, &api.LedgerOp{Call: &api.LedgerOp_Entries{Entries: read}})
+	if err != nil {
+		return nil, err
+	}
+	return found, list.saw(result)
+}
+
 // readNewest makes the first read. If the cache has enough entries for the whole list, the read
 // stops at the newest of them.
 func (list *listing) readNewest(ctx context.Context) error {
@@ -71,30 +89,30 @@ func (list *listing) readNewest(ctx context.Context) error {
 	if cached.canFill(list.limit) {
 		first = cached.newest().Seq
 	}
-	found, err := list.read(ctx, client.Scan(list.m.keys().entries(liveEntries, first, maxSeq), list.rest()))
+	found, err := list.readLive(ctx, first, maxSeq)
 	if err != nil {
 		return err
 	}
-	if err := list.addStored(found[0].Kvs); err != nil {
+	if err := list.addStored(found.Kvs); err != nil {
 		return err
 	}
-	read := newestEntries{era: list.era, entries: list.entries, stored: found[0].Kvs}
+	read := newestEntries{era: list.era, entries: list.entries, stored: found.Kvs}
 	list.l.lists.update(list.m, cached, read, list.limit)
 	if read.confirms(cached) {
 		list.addCached(cached)
 	}
-	list.moreInGroup = first > 1 || len(found[0].Resume) > 0
+	list.moreInGroup = first > 1 || len(found.Resume) > 0
 	return nil
 }
 
 // readGroup reads one more page of the key group.
 func (list *listing) readGroup(ctx context.Context) error {
-	found, err := list.read(ctx, client.Scan(list.m.keys().entries(liveEntries, 1, list.next), list.rest()))
+	found, err := list.readLive(ctx, 1, list.next)
 	if err != nil {
 		return err
 	}
-	list.moreInGroup = len(found[0].Resume) > 0
-	return list.addStored(found[0].Kvs)
+	list.moreInGroup = len(found.Resume) > 0
+	return list.addStored(found.Kvs)
 }
 
 // readArchive reads one page of the archive, which must have the next entry.

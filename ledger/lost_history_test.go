@@ -11,6 +11,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 func postEach(t *testing.T, l *Ledger, amount int64, ids ...string) {
@@ -101,7 +102,7 @@ func TestNoReadGivesTheEntriesThatASecondRecoveryUncovers(t *testing.T) {
 		}
 	}
 	// As if the archived IDs had a range of their own, which has lost nothing.
-	check(t, l.kv.Put(t.Context(), shop.keys().id(liveIDs, "new"), append([]byte("4 7 "), new(digestOf(1, nil))[:]...)))
+	check(t, l.kv.Put(t.Context(), shop.keys().id(liveIDs, "new"), append([]byte("4 7 "), new(account.DigestOf(1, nil))[:]...)))
 	if e, err := l.Lookup(t.Context(), shop, "new"); !isDamage(err) {
 		t.Errorf("Lookup gave %+v and %v", e, err)
 	}

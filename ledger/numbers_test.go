@@ -3,6 +3,8 @@ package ledger
 import (
 	"strconv"
 	"testing"
+
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 func FuzzParseNumberAgreesWithStrconv(f *testing.F) {
@@ -11,7 +13,7 @@ func FuzzParseNumberAgreesWithStrconv(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		want, wantErr := strconv.ParseInt(text, 10, 64)
-		if got, err := parseNumber([]byte(text)); got != want || (err == nil) != (wantErr == nil) {
+		if got, err := account.ParseNumber([]byte(text)); got != want || (err == nil) != (wantErr == nil) {
 			t.Errorf("%q is %d (%v), want %d (%v)", text, got, err, want, wantErr)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 const (
@@ -54,23 +55,37 @@ func (l *Ledger) PostAll(ctx context.Context, m Merchant, posts []Posting) ([]An
 	if err := cmp.Or(m.check(), m.checkListable()); err != nil {
 		return nil, err
 	}
-	answers, open := make([]Answer, len(posts)), make([]*openPost, len(posts))
 	for i, p := range posts {
-		a, err := m.newAttempt(p, l.now())
-		if err != nil {
+		if err := p.check(m); err != nil {
 			return nil, fmt.Errorf("post %d: %w", i, err)
 		}
-		open[i] = &openPost{attempt: a, into: &answers[i]}
 	}
-	in := &importer{history: l.history(m)}
-	switch err := in.postAll(ctx, open); {
+	postAll := l.postAllInBatches
+	if l.typed() {
+		postAll = l.submitAll
+	}
+	switch answers, mayHavePosted, err := postAll(ctx, m, posts); {
 	case err == nil:
 		return answers, nil
-	case in.mayHavePosted && !isDamage(err) && !errors.Is(err, ErrClosed) && !errors.Is(err, client.ErrOutcomeUnknown):
+	case mayHavePosted && !isDamage(err) && !errors.Is(err, ErrClosed) && !errors.Is(err, client.ErrOutcomeUnknown):
 		return nil, fmt.Errorf("%w, after some posts: %w", client.ErrOutcomeUnknown, err)
 	default:
 		return nil, err
 	}
+}
+
+func (l *Ledger) postAllInBatches(ctx context.Context, m Merchant, posts []Posting) (_ []Answer, mayHavePosted bool, _ error) {
+	answers, open := make([]Answer, len(posts)), make([]*openPost, len(posts))
+	for i, p := range posts {
+		a, err := m.newAttempt(p, l.now())
+		if err != nil {
+			return nil, false, err
+		}
+		open[i] = &openPost{attempt: a, into: &answers[i]}
+	}
+	in := &importer{history: l.history(m)}
+	err := in.postAll(ctx, open)
+	return answers, in.mayHavePosted, err
 }
 
 func (in *importer) postAll(ctx context.Context, open []*openPost) error {
@@ -302,7 +317,7 @@ func (p *openPost) ops() int {
 	if p.holding {
 		n++
 	}
-	if startsWithName(p.Data) {
+	if account.StartsWithName(p.Data) {
 		n += 2 // Its decline has a note.
 	}
 	return n

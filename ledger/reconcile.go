@@ -57,7 +57,7 @@ func (l *Ledger) audit(ctx context.Context, m Merchant, visit func(Entry), check
 }
 
 // addUp checks the entries that s counts, and their IDs.
-func (l *Ledger) addUp(ctx context.Context, m Merchant, s account, visit func(Entry), checkIDs idsCheck) error {
+func (l *Ledger) addUp(ctx context.Context, m Merchant, s summary, visit func(Entry), checkIDs idsCheck) error {
 	// Entries never change, so those up to s.Entries can be read at leisure.
 	var sum, latest int64
 	var ids receipts
@@ -89,14 +89,14 @@ func (l *Ledger) addUp(ctx context.Context, m Merchant, s account, visit func(En
 	return m.damaged("the archive's entries from %d to %d are not all those that were moved there", s.moved.first, s.moved.last)
 }
 
-// account is what a key group says of its whole ledger.
-type account struct {
+// summary is what a key group says of its whole ledger.
+type summary struct {
 	Statement
 	moved fingerprint
 }
 
 // statement uses one batch, which sees one instant.
-func (in *history) statement(ctx context.Context) (account, error) {
+func (in *history) statement(ctx context.Context) (summary, error) {
 	m, k := in.m, in.m.keys()
 	h, found, err := in.readHead(ctx,
 		client.Scan(k.entries(liveEntries, 1, maxSeq), client.ScanOptions{Reverse: true, MaxKeys: 1, KeysOnly: true}),
@@ -106,12 +106,12 @@ func (in *history) statement(ctx context.Context) (account, error) {
 		err = m.checkFunds(h, found[2])
 	}
 	if err != nil {
-		return account{}, err
+		return summary{}, err
 	}
 	if newest := found[0].Kvs; len(newest) > 0 && string(newest[0].Key) != k.entry(liveEntries, h.seq) {
-		return account{}, m.damaged("%d entries were counted, but the newest is %q", h.seq, newest[0].Key)
+		return summary{}, m.damaged("%d entries were counted, but the newest is %q", h.seq, newest[0].Key)
 	}
-	s := account{Statement: Statement{Entries: h.seq, Balance: h.balance}}
+	s := summary{Statement: Statement{Entries: h.seq, Balance: h.balance}}
 	s.moved, err = m.parseFingerprint(found[1])
 	return s, err
 }

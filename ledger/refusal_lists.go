@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // In the archive, a refusal of a lost history looks like any other, and can make up the count for one that
@@ -32,7 +33,7 @@ type listName string
 const partDigits = 3 // For roundIDs / idsPerList.
 
 func nameList(revision int64, part int) listName {
-	return listName(appendPadded(append(appendPadded(nil, revision, stampDigits), '.'), int64(part), partDigits))
+	return listName(account.AppendPadded(append(account.AppendPadded(nil, revision, stampDigits), '.'), int64(part), partDigits))
 }
 
 // lastList reads the result of getting listedKey.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // A refused post makes no entry, so only a count and the lists of refusals can show that its record is lost.
@@ -13,7 +14,7 @@ import (
 // refuse records a first answer that makes no entry.
 func (a *attempt) refuse(id string, why refusal) []client.Op {
 	ops := []client.Op{client.Put(id, why.record(a.content)), client.Add(a.of(refusedKey), 1)}
-	if startsWithName(a.Data) {
+	if account.StartsWithName(a.Data) {
 		ops = append(ops, a.note(kindNoteID(a.ID), string(a.kind()))...)
 	}
 	if a.hold != nil {

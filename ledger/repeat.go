@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // A leg is stored as a post whose data starts with its transfer's name, so a post can have the same digest. For such
@@ -13,11 +14,11 @@ import (
 type callKind string
 
 const (
-	kindPost callKind = "post"
+	kindPost callKind = account.WordPost
 	kindLeg  callKind = "leg"
 )
 
-func kindNoteID(id string) string { return notePrefix + "=" + id }
+func kindNoteID(id string) string { return account.KindNote + id }
 
 func kindOf(isLeg bool) callKind {
 	if isLeg {
@@ -38,7 +39,7 @@ func (l *Ledger) repeat(ctx context.Context, m Merchant, a *attempt, kv *client.
 		return Receipt{}, m.damaged("the record of ID %q is void, and no check has passed", a.ID)
 	case record.content != a.content:
 		return Receipt{}, ErrConflict
-	case startsWithName(a.Data):
+	case account.StartsWithName(a.Data):
 		if first, err := l.kindOfFirst(ctx, m, a.ID, record); err != nil || first != "" && first != a.kind() {
 			return Receipt{}, cmp.Or(err, ErrConflict)
 		}
@@ -46,7 +47,7 @@ func (l *Ledger) repeat(ctx context.Context, m Merchant, a *attempt, kv *client.
 	if record.refusal != "" {
 		return Receipt{}, record.refusal.err()
 	}
-	return Receipt{Seq: record.seq, Balance: record.balance, Repeat: true}, nil
+	return Receipt{Seq: record.seq, Balance: record.balance, Repeat: !isBy(kv, a.writer)}, nil
 }
 
 // kindOfFirst returns the kind of the call that made id's record, or nothing for a decline from before release 0.4.

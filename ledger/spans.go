@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // emptySpan has no keys. The zero Span has all of them.
@@ -43,7 +44,7 @@ func firstNumber(key string) (before string, number int64) {
 }
 
 func withNumber(before string, number int64) string {
-	return string(appendPadded([]byte(before), number, merchantDigits))
+	return string(account.AppendPadded([]byte(before), number, merchantDigits))
 }
 
 // secondHalf divides rest by the first merchant's number in its start.

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -9,6 +8,8 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 const (
@@ -78,7 +79,7 @@ type total struct{ big.Int }
 func (t *total) add(amount int64) { t.Add(&t.Int, big.NewInt(amount)) }
 
 // transferNameBytes is the length of what name returns.
-const transferNameBytes = 2 * len(digest{})
+const transferNameBytes = account.TransferNameBytes
 
 // name stands for all of t's legs, and for the key of any hold that it captures. It starts the stored data of each leg. Without it, a
 // transfer that shared an ID and one leg with an earlier one would pass for a repeat whose other legs a recovery had lost.
@@ -90,11 +91,6 @@ func (t Transfer) name(holdKey string) string {
 	slices.Sort(lines)
 	sum := sha256.Sum256(fmt.Appendf(nil, "%x\n%s%s", t.ID, strings.Join(lines, ""), holdKey))
 	return hex.EncodeToString(sum[:transferNameBytes/2])
-}
-
-// startsWithName reports whether data could be that which is stored for a leg.
-func startsWithName(data []byte) bool {
-	return len(data) > transferNameBytes && data[transferNameBytes] == ' ' && len(bytes.TrimLeft(data[:transferNameBytes], "0123456789abcdef")) == 0
 }
 
 // storedData returns the data that e's post had, which is what its digest and fingerprint cover.

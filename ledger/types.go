@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // Limits on what a caller may ask for.
@@ -14,7 +15,7 @@ const (
 	// MaxMerchant is the highest number that fits a key's eight digits.
 	MaxMerchant = 99_999_999
 	// MaxIDBytes is the longest ID of a post.
-	MaxIDBytes = 128
+	MaxIDBytes = account.MaxIDBytes
 	// MaxList is the most entries that one List returns.
 	MaxList = 1000
 )

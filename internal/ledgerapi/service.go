@@ -40,7 +40,20 @@ type Service struct {
 
 // New returns the service of a node in the given cluster. do and follow are its KV and Feed services for users.
 func New(cluster string, do client.DoFunc, follow client.FollowFunc) *Service {
-	return &Service{cluster: cluster, follow: follow, books: ledger.NewInCluster(follow.Through(do), cluster)}
+	s := &Service{cluster: cluster, follow: follow}
+	s.books = ledger.NewInCluster(ownStore{follow.Through(do).(*client.Client), s}, cluster)
+	return s
+}
+
+// ownStore is the node's KV service as the ledger uses it.
+type ownStore struct {
+	*client.Client
+	service *Service
+}
+
+// TakesLedgerOps is the client's method, by the node's own knowledge.
+func (o ownStore) TakesLedgerOps() bool {
+	return o.service.Version == nil || o.service.Version.Allows(version.LedgerOps)
 }
 
 // serve is run for a call about one merchant.

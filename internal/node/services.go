@@ -86,7 +86,7 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	s := m.transport.NewServers(m.store)
 	forUsers := server.New(server.Config{
 		Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.Server.SampleClock, Router: m.router, Locate: m.directory.Locate, Closed: m.closed,
-		Guard: m.guard, Signer: m.signer(),
+		Guard: m.guard, Signer: m.signer(), Version: m.version,
 	})
 	forNodes := server.New(server.Config{
 		Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.Server.SampleClock, Router: m.router, Locate: m.directory.Known,

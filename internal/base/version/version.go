@@ -41,13 +41,16 @@ type Feature int
 const (
 	// unset is the zero Feature. It is allowed last, so a Feature that was never set opens nothing early.
 	unset Feature = iota
+	// LedgerOps lets leaseholders evaluate the ledger's calls, and store a key's writer with it.
+	LedgerOps
 )
 
 var features = [...]struct {
 	name  string
 	least Cluster
 }{
-	unset: {"an unnamed feature", Latest},
+	unset:     {"an unnamed feature", Latest},
+	LedgerOps: {"the ledger's own operations", V5},
 }
 
 func (f Feature) String() string { return features[f].name }

@@ -34,6 +34,7 @@ type arena struct {
 	puts       parts[choice[api.Op_Put, api.Put]]
 	adds       parts[choice[api.Op_Add, api.Add]]
 	batches    parts[choice[api.Op_Batch, api.Batch]]
+	ledgers    parts[choice[api.Op_Ledger, api.LedgerOp]]
 	conditions parts[api.Condition]
 	splices    parts[api.Splice]
 	numbers    parts[int64]
@@ -63,7 +64,7 @@ func (a *arena) Free() {
 	a.request, a.batch, a.id, a.stamp, a.sample = api.Request{}, api.Batch{}, api.RequestID{}, api.Stamp{}, api.ClockSample{}
 	a.failed = false
 	used := a.ops.clear() + a.gets.clear() + a.scans.clear() + a.puts.clear() + a.adds.clear() + a.batches.clear() +
-		a.conditions.clear() + a.splices.clear() + a.numbers.clear()
+		a.ledgers.clear() + a.conditions.clear() + a.splices.clear() + a.numbers.clear()
 	if used <= maxKeptParts {
 		a.home.Put(a)
 	}

@@ -203,6 +203,13 @@ func (a *answer) decodeOp(op *api.OpResult, data []byte, depth int) bool {
 			if op.Batch = new(api.BatchResult); !a.decodeBatch(op.Batch, f.bytes, depth+1) {
 				return false
 			}
+		case -9:
+			if op.Posted != nil {
+				return false
+			}
+			if op.Posted = new(api.Posted); op.Posted.UnmarshalVTUnsafe(f.bytes) != nil {
+				return false
+			}
 		default:
 			return false
 		}
@@ -224,6 +231,8 @@ func decodeKeyValue(kv *api.KeyValue, data []byte) bool {
 			kv.ModRevision = int64(f.number)
 		case 5:
 			kv.Version = int64(f.number)
+		case fixed64 + 6:
+			kv.Writer = f.number
 		default:
 			return false
 		}

@@ -38,7 +38,7 @@ func (r *Router) joinUnsent(c *call) bool {
 	}
 	slot := &r.unsent[xxhash.Sum64(c.shape.Key)%uint64(len(r.unsent))]
 	other := *slot
-	if other == nil || other.finished || other.closed || !bytes.Equal(other.shape.Key, c.shape.Key) || other.req.Batch.Overtake != c.req.Batch.Overtake {
+	if other == nil || other.finished || other.closed || !bytes.Equal(other.shape.Key, c.shape.Key) || !sameKind(other.req.Batch, c.req.Batch) {
 		*slot = c
 		return false
 	}
@@ -51,14 +51,27 @@ func (r *Router) joinUnsent(c *call) bool {
 	return true
 }
 
-// isPlainGet reports whether req has nothing but one key to get, and perhaps Batch.Overtake.
+// sameKind takes two plain gets.
+func sameKind(a, b *api.Batch) bool {
+	return a.Overtake == b.Overtake && (a.ThenOps[0].GetGet() == nil) == (b.ThenOps[0].GetGet() == nil)
+}
+
+// isPlainGet reports whether req has nothing but one key or one account's balance to get, and perhaps Batch.Overtake.
 func isPlainGet(req *api.Request) bool {
-	if len(req.Batch.ThenOps) != 1 || req.Batch.ThenOps[0].GetGet() == nil {
+	if len(req.Batch.ThenOps) != 1 {
 		return false
 	}
 	// Any other field would add to the size, so a new one needs no change here.
 	within := func(size int) int { return 1 + protowire.SizeBytes(size) }
-	batch := within(within(within(len(req.Batch.ThenOps[0].GetGet().Key))))
+	var batch int
+	switch op := req.Batch.ThenOps[0]; {
+	case op.GetGet() != nil:
+		batch = within(within(within(len(op.GetGet().Key))))
+	case op.GetLedger().GetBalance() != nil:
+		batch = within(within(within(len(op.GetLedger().Account)) + within(0)))
+	default:
+		return false
+	}
 	if req.Batch.Overtake {
 		batch += 2
 	}
@@ -108,10 +121,14 @@ func copyOfGet(resp *api.Response) *api.Response {
 		NodeId: resp.NodeId, RecoveryEpoch: resp.RecoveryEpoch, Timestamp: resp.Timestamp,
 	}
 	all.ops[0], all.result.Results, all.result.Succeeded = &all.op, all.ops[:], resp.Result.GetSucceeded()
-	if results := resp.Result.GetResults(); len(results) > 0 && len(results[0].Kvs) > 0 {
+	results := resp.Result.GetResults()
+	if len(results) > 0 {
+		all.op.Number = results[0].Number
+	}
+	if len(results) > 0 && len(results[0].Kvs) > 0 {
 		kv := results[0].Kvs[0]
 		data, n := slices.Concat(kv.Key, kv.Value), len(kv.Key)
-		all.kv = api.KeyValue{Key: data[:n:n], CreateRevision: kv.CreateRevision, ModRevision: kv.ModRevision, Version: kv.Version}
+		all.kv = api.KeyValue{Key: data[:n:n], CreateRevision: kv.CreateRevision, ModRevision: kv.ModRevision, Version: kv.Version, Writer: kv.Writer}
 		if kv.Value != nil {
 			all.kv.Value = data[n:]
 		}

@@ -1,10 +1,10 @@
 package auth
 
 import (
+	"bytes"
 	"fmt"
 	"regexp"
 	"strconv"
-	"strings"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -19,19 +19,13 @@ func (c *Caller) MayUseAccounts(class Class, req proto.Message) error {
 	if err := c.Has(Client); err != nil || c.Rights == nil {
 		return err
 	}
-	// Whoever has the right to an account's keys could do the same without the service.
-	right, raw := LedgerWrite, Write
+	right := LedgerWrite
 	if class == ReadsLedger {
-		right, raw = LedgerRead, Read
+		right = LedgerRead
 	}
 	accounts := accountsIn(req.ProtoReflect(), nil)
 	for _, account := range accounts {
-		stem := stemOf(account.GetRegion(), uint64(account.GetNumber()))
-		group, archive := []byte(stem+"}"), []byte(stem+"~")
-		hasKeys := c.Rights.hasPrefix(raw, group) && c.Rights.hasPrefix(raw, archive)
-		// A region with a brace could put the account's keys inside another account's archive.
-		hasAccount := c.Rights.hasPrefix(right, group) && !strings.ContainsAny(account.GetRegion(), "{}")
-		if !hasKeys && !hasAccount {
+		if group := stemOf(account.GetRegion(), uint64(account.GetNumber())) + "}"; !c.Rights.hasAccount(right, []byte(group)) {
 			return c.lacks(right, fmt.Sprintf("the account %.200q", fmt.Sprintf("%s/%d", account.GetRegion(), account.GetNumber())))
 		}
 	}
@@ -41,10 +35,46 @@ func (c *Caller) MayUseAccounts(class Class, req proto.Message) error {
 	} else if len(accounts) > 0 {
 		return nil
 	}
-	if !c.Rights.hasPrefix(raw, prefix) && !c.Rights.hasPrefix(right, prefix) {
+	if !c.Rights.hasPrefix(right.raw(), prefix) && !c.Rights.hasPrefix(right, prefix) {
 		return c.lacks(right, fmt.Sprintf("every account that starts with %.200q", prefix))
 	}
 	return nil
+}
+
+// mayCallLedger returns an error unless the caller may send op, which has yet to be checked.
+func (c *Caller) mayCallLedger(op *api.LedgerOp) error {
+	right := LedgerWrite
+	if op.GetBalance() != nil || op.GetEntries() != nil {
+		right = LedgerRead
+	}
+	switch group := op.GetAccount(); {
+	case c.Rights == nil:
+	case !c.Rights.hasAccount(right, group):
+		return c.lacks(right, fmt.Sprintf("the account %.200q", group))
+	case op.GetPosts().GetUpkeep() != nil && !c.Rights.hasPrefix(Write, group):
+		// By claiming to have looked in the archive, it could have an ID paid twice.
+		return c.lacks(Write, fmt.Sprintf("the keys of %.200q", group))
+	}
+	return nil
+}
+
+// raw returns the right to keys with which a caller could do all that one of the ledger's rights allows.
+func (right Right) raw() Right {
+	if right == LedgerRead {
+		return Read
+	}
+	return Write
+}
+
+// hasAccount takes one of the ledger's rights, and an account's key group.
+func (r *Rights) hasAccount(right Right, group []byte) bool {
+	stem, isGroup := bytes.CutSuffix(group, []byte("}"))
+	// A region with a brace could put the account's keys inside another account's archive.
+	if isGroup && r.hasPrefix(right, group) && bytes.Count(stem, []byte("{")) == 1 && !bytes.Contains(stem, []byte("}")) {
+		return true
+	}
+	var room [64]byte
+	return isGroup && r.hasPrefix(right.raw(), group) && r.hasPrefix(right.raw(), append(append(room[:0], stem...), '~'))
 }
 
 // stemOf returns what all the keys of an account start with, as docs/formats.md gives it.

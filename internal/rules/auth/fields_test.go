@@ -26,6 +26,7 @@ var (
 		"Condition.value", "Put.value", "Pair.value", "RequestID.nonce", "Posting.id", "Posting.data", "LookupRequest.id", "StatementRequest.after",
 		"StatementRequest.from_date", "StatementRequest.to_date", "OpenAccountRequest.currency",
 		"LedgerTransferRequest.id", "LedgerTransferRequest.data", "LedgerHoldRequest.id", "CaptureRequest.hold", "VoidRequest.hold",
+		"Post.id", "Post.data",
 		// This only narrows a listing's prefix.
 		"ListAccountsRequest.after",
 		// These are checked by MayUseAccounts.
@@ -139,6 +140,12 @@ func TestEveryFieldThatCanNameAKeyIsCheckedWhereverItOccurs(t *testing.T) {
 				expect(clientWith(Grant{Write, "m/"}), "z", false)
 				expect(clientWith(Grant{Read, "m/"}), "m/5", keyFields[name] == Read)
 				expect(clientWith(Grant{LedgerWrite, ""}), "m/5", false)
+			case name == "LedgerOp.account":
+				expect(clientWith(Grant{LedgerWrite, "m/"}), "m/{00000001}", true)
+				expect(clientWith(Grant{Write, "m/"}), "m/{00000001}", true)
+				expect(clientWith(Grant{LedgerWrite, "m/"}), "z/{00000001}", false)
+				expect(clientWith(Grant{LedgerRead, "m/"}), "m/{00000001}", false)
+				expect(clientWith(Grant{LedgerWrite, "m/"}), "m/{00000001~e/{00000002}", false)
 			case name == "Merchant.region", strings.HasSuffix(name, "Request.prefix"):
 				expect(clientWith(Grant{LedgerWrite, "m/"}), "m/", true)
 				expect(clientWith(Grant{LedgerWrite, "m/"}), "z", false)

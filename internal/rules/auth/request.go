@@ -86,6 +86,9 @@ func (w *walk) op(op *api.Op) error {
 			}
 		}
 		return nil
+	case *api.Op_Ledger:
+		w.namesKey = true
+		return w.caller.mayCallLedger(op.Ledger)
 	case *api.Op_PutMany:
 		for _, pair := range op.PutMany.GetPairs() {
 			if err := w.key(Write, pair.GetKey(), nil); err != nil {

@@ -16,7 +16,7 @@ func TestAScanResumesPastABoundaryLongerThanAnyKey(t *testing.T) {
 		spans := []keys.Span{{End: boundary}, {Start: boundary}}
 		view := &mapView{records: map[string]Record{}}
 		for _, key := range []string{"a", string(boundary[:MaxKeyBytes]), string(boundary[:MaxKeyBytes-1]) + "n", "z"} {
-			view.records[key] = Record{nil, 1, 1, 1}
+			view.records[key] = Record{nil, 1, 1, 1, 0}
 		}
 		for _, reverse := range []bool{false, true} {
 			var got []string

@@ -51,7 +51,9 @@ func (r Rules) Check(req *api.Request) (Shape, error) {
 	}
 	c := checker{rules: r, shape: Shape{Spans: lone(b)}}
 	var err error
-	if imported := Imported(b); imported.GetLoss() != nil && r != Format1 {
+	if op := LedgerOpOf(b); op != nil && r != Format1 {
+		err = c.ledger(op, req.Space)
+	} else if imported := Imported(b); imported.GetLoss() != nil && r != Format1 {
 		err = c.lossChange(imported)
 	} else if imported.GetPart() != nil && r != Format1 {
 		err = c.importedPart(imported)
@@ -198,6 +200,8 @@ func (c *checker) op(op *api.Op, earlier []*api.Op, depth int) error {
 		return errors.New("a put_many must be alone in its batch")
 	case op.GetTransaction() != nil, op.GetStep() != nil:
 		return errors.New("a transaction must be alone in its batch")
+	case op.GetLedger() != nil:
+		return errors.New("a call of the ledger must be alone in its batch")
 	case op.GetImport() != nil:
 		return errors.New("an import must be alone in its batch")
 	}

@@ -90,6 +90,6 @@ func (e *Evaluator) add(add *api.Add, out *api.OpResult) error {
 		return undo(api.Code_CODE_OUT_OF_BOUNDS, fmt.Sprintf("key %q would be %d, above the maximum of %d", add.Key, sum, *add.Max))
 	}
 	out.Number, c.values[field] = sum, sum
-	e.set(found, c.appendTo(e.data.scratch.take(count*(len(" -")+maxDigits), chunkBytes)[:0]))
+	e.set(found, c.appendTo(e.data.scratch.take(count*(len(" -")+maxDigits), chunkBytes)[:0]), 0)
 	return nil
 }

@@ -19,6 +19,8 @@ type Evaluator struct {
 	UnixMilli int64
 	// Stage is that of the next batch. Run sets it back to Plain.
 	Stage Stage
+	// Writer stands for the next batch's request, as in api.Post.
+	Writer uint64
 
 	data    overlay
 	results results
@@ -36,6 +38,7 @@ type Evaluator struct {
 	headroom int
 	// resultDropped means that a committing part's result has not fitted.
 	resultDropped bool
+	lasting       bool
 }
 
 // undone is an error that undoes the batch, where any other is the view's.
@@ -67,7 +70,7 @@ func (e *Evaluator) Run(b *api.Batch, view View, bounds keys.Span, revision int6
 	e.data.recording = b.ConditionsFirst
 	e.results.release(false)
 	e.bounds, e.revision, e.lone, e.deleted, e.at = bounds, revision, lone(b), 0, 0
-	e.mayVary, e.headroom, e.resultDropped = false, 0, false
+	e.mayVary, e.headroom, e.resultDropped, e.lasting = false, 0, false, false
 
 	result, err := e.decide(b, false)
 	if err == nil {
@@ -81,6 +84,7 @@ func (e *Evaluator) Run(b *api.Batch, view View, bounds keys.Span, revision int6
 		return nil
 	}
 	e.data.reset(nil)
+	e.lasting = false
 	if u, ok := errors.AsType[*undone](err); ok {
 		resp.Error = &api.Error{Code: u.code, Message: u.message, Op: uint32(e.at)}
 		return nil
@@ -159,6 +163,8 @@ func (e *Evaluator) run(b *api.Batch, result *api.BatchResult) error {
 			err = e.deleteRange(op.DeleteRange, out)
 		case *api.Op_Batch:
 			err = e.nested(op.Batch, out)
+		case *api.Op_Ledger:
+			err = e.ledger(op.Ledger, out)
 		case *api.Op_Transaction, *api.Op_Step:
 			err = undo(api.Code_CODE_INVALID, "a transaction cannot run as an ordinary batch")
 		}

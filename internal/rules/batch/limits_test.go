@@ -12,7 +12,7 @@ import (
 func filled(count, valueBytes int) *mapView {
 	view, value := &mapView{records: map[string]Record{}}, make([]byte, valueBytes)
 	for i := range count {
-		view.records[fmt.Sprintf("g}%06d", i)] = Record{value, 1, 1, 1}
+		view.records[fmt.Sprintf("g}%06d", i)] = Record{value, 1, 1, 1, 0}
 	}
 	return view
 }

@@ -125,7 +125,7 @@ func (m *model) report(wanted bool, key string, out *api.OpResult) {
 
 func (m *model) set(key, value string) {
 	r := m.now[key]
-	m.now[key] = Record{[]byte(value), cmp.Or(r.CreateRevision, m.revision), m.revision, r.Version + 1}
+	m.now[key] = Record{[]byte(value), cmp.Or(r.CreateRevision, m.revision), m.revision, r.Version + 1, 0}
 }
 
 func (m *model) remove(key string, previous bool, out *api.OpResult) {

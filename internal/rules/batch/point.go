@@ -47,12 +47,12 @@ func (e *Evaluator) put(put *api.Put, earlier []*api.OpResult, out *api.OpResult
 	if put.ReturnPrevious {
 		err = e.report(out, found)
 	}
-	e.set(found, value)
+	e.set(found, value, put.Writer)
 	return err
 }
 
-func (e *Evaluator) set(found *entry, value []byte) {
-	next := Record{Value: value, CreateRevision: e.revision, ModRevision: e.revision, Version: found.now.Version + 1}
+func (e *Evaluator) set(found *entry, value []byte, writer uint64) {
+	next := Record{Value: value, CreateRevision: e.revision, ModRevision: e.revision, Version: found.now.Version + 1, Writer: writer}
 	if found.now.Exists() {
 		next.CreateRevision = found.now.CreateRevision
 	}

@@ -3,7 +3,8 @@ package batch
 import "tallybrook.example/leasekeeper/api"
 
 // framingBytes is the most that encoding adds to a returned key and value: three
-// numbers of 10 bytes and three lengths of 4, with their tags.
+// numbers of 10 bytes and three lengths of 4, with their tags. A writer takes 9 more, which
+// only revisions of over 2^35 would leave no room for.
 const framingBytes = 42
 
 // results is the memory of one batch's result, and its budget.
@@ -77,7 +78,7 @@ func (r *results) add(out *api.OpResult, key []byte, rec Record) bool {
 	copy(buf[n:], rec.Value)
 	kv := &r.kvs.take(1, chunkValues)[0]
 	kv.Key, kv.Value = buf[:n:n], buf[n:]
-	kv.CreateRevision, kv.ModRevision, kv.Version = rec.CreateRevision, rec.ModRevision, rec.Version
+	kv.CreateRevision, kv.ModRevision, kv.Version, kv.Writer = rec.CreateRevision, rec.ModRevision, rec.Version, rec.Writer
 	if out.Kvs == nil {
 		out.Kvs = r.kvLists.take(1, chunkValues)[:0]
 	}

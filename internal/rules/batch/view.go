@@ -7,6 +7,8 @@ type Record struct {
 	Value                       []byte
 	CreateRevision, ModRevision int64
 	Version                     int64
+	// Writer is as in api.Put.
+	Writer uint64
 }
 
 // Exists reports whether r is a key's record and not its absence.

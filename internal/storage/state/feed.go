@@ -97,7 +97,7 @@ func (b *changeBuilder) addKey(kind effectKind, key, second []byte) error {
 		}
 		c := b.started()
 		c.Writes = append(c.Writes, &api.KeyValue{
-			Key: bytes.Clone(key), Value: bytes.Clone(r.Value), CreateRevision: r.CreateRevision, ModRevision: r.ModRevision, Version: r.Version,
+			Key: bytes.Clone(key), Value: bytes.Clone(r.Value), CreateRevision: r.CreateRevision, ModRevision: r.ModRevision, Version: r.Version, Writer: r.Writer,
 		})
 	}
 	return nil

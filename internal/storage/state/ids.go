@@ -46,7 +46,7 @@ func (e *Evaluator) findID(r *reader, key []byte) (record []byte, found bool, er
 }
 
 // recall fills in resp if the request whose ID has the key r.id must not run.
-func (e *Evaluator) recall(r *reader, id *api.RequestID, digest uint64, now clock.Wall, resp *api.Response) (answered bool, err error) {
+func (e *Evaluator) recall(r *reader, id *api.RequestID, b *api.Batch, now clock.Wall, resp *api.Response) (answered bool, err error) {
 	record, found, err := e.findID(r, r.id)
 	switch {
 	case err != nil:
@@ -56,7 +56,7 @@ func (e *Evaluator) recall(r *reader, id *api.RequestID, digest uint64, now cloc
 		resp.Error = e.judgeTime(id.UnixMilli, now)
 		return resp.Error != nil, nil
 	case len(record) < idRecordHeader || record[0] != idRecordFormat2:
-	case binary.LittleEndian.Uint64(record[1:]) != digest:
+	case binary.LittleEndian.Uint64(record[1:]) != r.digest(b):
 		resp.Error = &api.Error{Code: api.Code_CODE_INVALID, Message: "the request ID was already used for a different batch: give each write an ID of its own"}
 		return true, nil
 	default:

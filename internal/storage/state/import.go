@@ -40,5 +40,5 @@ func importable(kvs []*api.KeyValue, desc *ranges.Descriptor, importing bool, re
 }
 
 func importedRecord(kv *api.KeyValue) batch.Record {
-	return batch.Record{Value: kv.Value, CreateRevision: kv.CreateRevision, ModRevision: kv.ModRevision, Version: kv.Version}
+	return batch.Record{Value: kv.Value, CreateRevision: kv.CreateRevision, ModRevision: kv.ModRevision, Version: kv.Version, Writer: kv.Writer}
 }

@@ -13,11 +13,14 @@ import (
 // holder computes the checksum when it evaluates the write, and every read verifies it. So
 // a value that has changed anywhere between the two is neither served nor built upon.
 //
+// From version 5 on, a zero byte and the record's writer may come before its version, which is never zero.
+//
 // In format 1 a record had no checksum, and started with its version and a revision, so neither
 // of its first two bytes is zero. With a single zero, one flipped bit would pass for that format.
 const (
 	recordMarker = 2
 	recordHeader = recordMarker + crc32.Size
+	writerBytes  = 1 + 8
 )
 
 // recordChecksum covers the user's key too, so a record is not good under another.
@@ -33,6 +36,9 @@ func appendRecord(buf, key []byte, r batch.Record) []byte {
 }
 
 func appendRecordFields(buf []byte, r batch.Record) []byte {
+	if r.Writer != 0 {
+		buf = binary.LittleEndian.AppendUint64(append(buf, 0), r.Writer)
+	}
 	buf = wire.Append(wire.Append(buf, r.Version), r.CreateRevision)
 	return append(wire.Append(buf, r.ModRevision-r.CreateRevision), r.Value...)
 }
@@ -56,7 +62,9 @@ func decodeRecord(key, data []byte) (rec batch.Record, err error) {
 		if data[0] != data[1] || binary.LittleEndian.Uint32(data[recordMarker:]) != recordChecksum(key, data[recordHeader:]) {
 			return rec, badRecordError{bytes.Clone(key)}
 		}
-		data = data[recordHeader:]
+		if data = data[recordHeader:]; data[0] == 0 && len(data) > writerBytes {
+			rec.Writer, data = binary.LittleEndian.Uint64(data[1:]), data[writerBytes:]
+		}
 	}
 	r := wire.NewReader(data)
 	wire.Read(&r, &rec.Version)

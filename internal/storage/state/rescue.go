@@ -155,6 +155,6 @@ func eachKey(records []byte, visit func(*api.KeyValue) error) error {
 		if err != nil {
 			return err
 		}
-		return visit(&api.KeyValue{Key: key[dataPrefixLen:], Value: r.Value, CreateRevision: r.CreateRevision, ModRevision: r.ModRevision, Version: r.Version})
+		return visit(&api.KeyValue{Key: key[dataPrefixLen:], Value: r.Value, CreateRevision: r.CreateRevision, ModRevision: r.ModRevision, Version: r.Version, Writer: r.Writer})
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/prefetch"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // recordsAhead is how far the fetching of a tail's records runs ahead of reading them.
@@ -29,13 +30,21 @@ func (v *view) findTail(c *tails, space api.Space, b *api.Batch) (hit bool) {
 	if len(b.Conditions) > 0 || len(b.ThenOps) != 1 {
 		return false
 	}
-	scan := b.ThenOps[0].GetScan()
-	if !scan.GetReverse() || scan.MaxKeys == 0 || scan.Count || scan.Selection != nil {
+	var span keys.Span
+	var limit uint32
+	var room [128]byte
+	if op := b.ThenOps[0].GetLedger(); op.GetEntries() != nil {
+		span.Start, span.End = account.EntrySpan(room[:0], op)
+		limit = op.GetEntries().Limit
+	} else if scan := b.ThenOps[0].GetScan(); scan.GetReverse() && !scan.Count && scan.Selection == nil {
+		span, limit = keys.Span{Start: scan.Start, End: scan.End}, scan.MaxKeys
+	}
+	if limit == 0 {
 		return false
 	}
-	v.buf = dataExtent(v.buf, space, keys.Span{Start: scan.Start, End: scan.End})
+	v.buf = dataExtent(v.buf, space, span)
 	// A scan looks at one key more than it returns, to tell whether it has reached the end.
-	v.tail.records, v.tail.hit, v.tail.claim = c.get(v.buf, int(scan.MaxKeys)+1, v.tail.records)
+	v.tail.records, v.tail.hit, v.tail.claim = c.get(v.buf, int(limit)+1, v.tail.records)
 	return v.tail.hit
 }
 

@@ -55,18 +55,23 @@ func (l *ledgers) end() {
 
 // newLedger returns a ledger whose own clock is wrong by the given time.
 func (l *ledgers) newLedger(skew time.Duration) *ledger.Ledger {
-	return ledger.NewDeterministic(l.client(), func() time.Time { return epoch.Add(l.now + skew).Time() })
+	kv := l.client()
+	kv.typed = skew >= 0 // The other is a program of release 0.4.
+	return ledger.NewDeterministic(kv, func() time.Time { return epoch.Add(l.now + skew).Time() })
 }
 
 func (l *ledgers) client() taskClient {
-	return taskClient{client.Through(l.do).(client.Transactor), &l.tasks}
+	return taskClient{Transactor: client.Through(l.do).(client.Transactor), tasks: &l.tasks}
 }
 
 // taskClient is a client whose background requests are tasks too.
 type taskClient struct {
 	client.Transactor
 	tasks *tasks
+	typed bool
 }
+
+func (c taskClient) TakesLedgerOps() bool { return c.typed }
 
 func (c taskClient) Start(ctx context.Context, b client.Batch, done func(client.Result, error)) {
 	c.tasks.Go(func() { done(c.Do(ctx, b)) })

@@ -1,0 +1,97 @@
+package account
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"tallybrook.example/leasekeeper/api"
+)
+
+// MaxPosts is the most that one operation has.
+const MaxPosts = 1024
+
+// The store's limits on a key and a value.
+const maxKeyBytes, maxValueBytes = 4 << 10, 1 << 20
+
+// Check returns why op is invalid, or nil. It allocates only to report an error.
+func Check(op *api.LedgerOp) error {
+	if !IsGroup(op.GetAccount()) {
+		return fmt.Errorf("%.200q is not the key group of an account, such as east/{00000042}", op.GetAccount())
+	}
+	if size := len(op.Account) + len(Entries) + maxNumberBytes - len("} "); size > maxKeyBytes {
+		return fmt.Errorf("the account's keys would have %d bytes, and the limit is %d", size, maxKeyBytes)
+	}
+	switch call := op.Call.(type) {
+	case *api.LedgerOp_Posts:
+		return checkPosts(op.Account, call.Posts.GetPosts())
+	case *api.LedgerOp_Balance:
+		return nil
+	case *api.LedgerOp_Entries:
+		if read := call.Entries; read.GetLimit() == 0 || read.First < 0 || read.Last < 0 || max(read.First, read.Last) > MaxSeq {
+			return fmt.Errorf("a read of entries needs a limit, and numbers from 0 to %d", MaxSeq)
+		}
+		return nil
+	}
+	return errors.New("the ledger's call is empty, or of a kind that this version does not know")
+}
+
+// IsGroup reports whether key is REGION/{NNNNNNNN}, with a region that is not empty and has no '}'.
+func IsGroup(key []byte) bool {
+	number := len(key) - NumberDigits - len("}")
+	return number > len("/{") && bytes.IndexByte(key, '}') == len(key)-1 && bytes.HasSuffix(key[:number], []byte("/{")) &&
+		len(bytes.TrimLeft(key[number:], "0123456789")) == len("}")
+}
+
+func checkPosts(group []byte, posts []*api.Post) error {
+	if len(posts) == 0 || len(posts) > MaxPosts {
+		return fmt.Errorf("the call has %d posts, and must have from 1 to %d", len(posts), MaxPosts)
+	}
+	for i, p := range posts {
+		err := checkPost(group, p)
+		if err == nil && p.HoldMillis != 0 && len(posts) > 1 {
+			err = errors.New("a hold must be alone in its call")
+		}
+		if err != nil {
+			return fmt.Errorf("post %d: %w", i, err)
+		}
+	}
+	return nil
+}
+
+func checkPost(group []byte, p *api.Post) error {
+	switch id := p.GetId(); {
+	case len(id) == 0 || len(id) > MaxIDBytes:
+		return fmt.Errorf("an ID has 1 to %d bytes, not %d", MaxIDBytes, len(id))
+	case bytes.HasPrefix(id, []byte(NotePrefix)):
+		return fmt.Errorf("an ID may not start with %q", NotePrefix)
+	case p.GetUnixMilli() < 0 || p.GetUnixMilli() > MaxUnixMilli:
+		return errors.New("a post's time is in the years 1970 to 9999")
+	case p.HoldMillis == 0:
+	case p.HoldMillis < 0 || p.HoldMillis > MaxHoldTime.Milliseconds() || p.Amount <= 0 || len(p.Data) > 0 || p.UnixMilli != nil:
+		return fmt.Errorf("a hold has an amount above zero, no data and no time, and lasts from 1 to %d ms", MaxHoldTime.Milliseconds())
+	}
+	longest := len(IDs)
+	if p.HoldMillis != 0 {
+		longest = len(DueHolds) + ClockDigits
+	} else if StartsWithName(p.Data) {
+		longest += len(KindNote)
+	}
+	if size := len(group) - len("}") + longest + len(p.Id); size > maxKeyBytes {
+		return fmt.Errorf("the region and ID make a key of %d bytes, and the limit is %d", size, maxKeyBytes)
+	}
+	return CheckSize(p.Amount, len(p.Id), len(p.Data))
+}
+
+// CheckSize refuses an entry that could be too large for the store. It allows for the longest
+// balance and times, so that every copy of a post gets the same answer.
+func CheckSize(amount int64, idBytes, dataBytes int) error {
+	const fixed = len(EntryTag) + 2*maxNumberBytes + WidthOfPoster + len("   ")
+	var room [2 * maxNumberBytes]byte
+	numbers := strconv.AppendInt(strconv.AppendInt(room[:0], amount, 10), int64(idBytes), 10)
+	if size := fixed + len(numbers) + idBytes + dataBytes; size > maxValueBytes {
+		return fmt.Errorf("the entry could have %d bytes, and the limit is %d", size, maxValueBytes)
+	}
+	return nil
+}

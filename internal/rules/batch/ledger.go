@@ -1,0 +1,73 @@
+package batch
+
+import (
+	"errors"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/account"
+)
+
+// LedgerOpOf returns the ledger's operation that b consists of, or nil.
+func LedgerOpOf(b *api.Batch) *api.LedgerOp { return onlyOp(b).GetLedger() }
+
+func (c *checker) ledger(op *api.LedgerOp, space api.Space) error {
+	if space != api.Space_SPACE_USER {
+		return errors.New("the ledger's accounts are in the user space")
+	}
+	writes := op.GetPosts() != nil
+	c.shape = Shape{Key: op.Account, Writes: writes, Grows: writes}
+	return account.Check(op)
+}
+
+func (e *Evaluator) ledger(op *api.LedgerOp, out *api.OpResult) (err error) {
+	switch call := op.Call.(type) {
+	case *api.LedgerOp_Posts:
+		at := account.Instant{UnixMilli: min(e.UnixMilli, maxClock), Revision: e.revision, Writer: e.Writer}
+		out.Posted, e.lasting, err = account.Post((*accountGroup)(e), op, at)
+	case *api.LedgerOp_Balance:
+		if out.Number, err = account.Balance((*accountGroup)(e), op); errors.Is(err, account.ErrNotNumbers) {
+			return undo(api.Code_CODE_NOT_INTEGER, err.Error())
+		}
+	case *api.LedgerOp_Entries:
+		scan := api.Scan{Reverse: true, MaxKeys: call.Entries.Limit}
+		scan.Start, scan.End = account.EntrySpan((*accountGroup)(e).Room(2*len(op.Account)+64), op)
+		return e.scan(&scan, out)
+	}
+	return err
+}
+
+// Lasting reports whether the keys that the last batch has left give its result to any later attempt
+// of it, and keep that from applying. Its request ID then needs no record.
+func (e *Evaluator) Lasting() bool { return e.lasting }
+
+// accountGroup implements account.Group on the running batch's data.
+type accountGroup Evaluator
+
+func (g *accountGroup) Get(key []byte) (account.Stored, error) {
+	found, err := g.data.load(key)
+	if err != nil {
+		return account.Stored{}, err
+	}
+	return account.Stored{Exists: found.now.Exists(), Value: found.now.Value, Writer: found.now.Writer}, nil
+}
+
+func (g *accountGroup) Put(key, value []byte, writer uint64) error {
+	found, err := g.data.load(key)
+	if err == nil {
+		(*Evaluator)(g).set(found, value, writer)
+	}
+	return err
+}
+
+func (g *accountGroup) HasAny(start, end []byte) (found bool, _ error) {
+	err := g.data.scan(keys.Span{Start: start, End: end}, false, func([]byte, Record) bool {
+		found = true
+		return false
+	})
+	return found, err
+}
+
+func (g *accountGroup) Room(capacity int) []byte {
+	return g.data.scratch.take(capacity, chunkBytes)[:0]
+}

@@ -1,0 +1,297 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
+)
+
+// Posts and holds are decided by the account's leaseholder, under the rules of package account. Those see only the key
+// group. What they leave is done here: looking in the archive, ending expired holds, and converting an account.
+
+// bytesPerRequest keeps a request of many posts from holding up the range's other writes. A larger post goes alone.
+const bytesPerRequest = 1 << 20
+
+// errUnreadable is for an answer that no node of this release gives.
+var errUnreadable = fmt.Errorf("%w: the node's answer cannot be read", client.ErrOutcomeUnknown)
+
+// do runs op, which is about m, and returns its result and that of the batch.
+func (l *Ledger) do(ctx context.Context, m Merchant, op *api.LedgerOp) (*client.OpResult, client.Result, error) {
+	op.Account = append(m.appendKeys(make([]byte, 0, len(m.Region)+len("/{}")+merchantDigits)), '}')
+	result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Ledger(op)}})
+	switch {
+	case err != nil:
+		return nil, result, err
+	case len(result.Ops) != 1:
+		return nil, result, errUnreadable
+	}
+	return result.Ops[0], result, nil
+}
+
+func (p Posting) proto() *api.Post {
+	post := &api.Post{Id: []byte(p.ID), Amount: p.Amount, Data: p.Data}
+	if p.Floor != nil {
+		post.Floor = new(*p.Floor) // The request can outlast the call.
+	}
+	if !p.Time.IsZero() {
+		post.UnixMilli = new(p.Time.UnixMilli())
+	}
+	return post
+}
+
+func (h Hold) proto() *api.Post {
+	post := Posting{ID: h.ID, Amount: h.Amount, Floor: h.Floor}.proto()
+	post.HoldMillis = h.For.Milliseconds()
+	return post
+}
+
+// submission is one call of Post, PostAll or Hold.
+type submission struct {
+	history
+	// ordered means that no post may go ahead of an earlier one that a recovery has lost.
+	ordered bool
+	// open has the posts that have no answer yet, in their order.
+	open []submitted
+	// ended goes with the next request.
+	ended api.HoldsEnded
+	// upgraded means that the call has brought the account to format 2.
+	upgraded bool
+	// mayHavePosted means that a request has used a new ID, or has an unknown outcome.
+	mayHavePosted bool
+	// elsewhere means that some answer has been read since the key group last answered.
+	elsewhere bool
+}
+
+// submitted is a post or a hold, with the place for its answer.
+type submitted struct {
+	*api.Post
+	into *firstAnswer
+}
+
+// firstAnswer is the final answer for a post or a hold.
+type firstAnswer struct {
+	Answer
+	hold  HoldReceipt
+	given bool
+}
+
+// submit returns the final answer for one post or hold. The error is Answer.Err, if there is one.
+func (l *Ledger) submit(ctx context.Context, m Merchant, p *api.Post) (firstAnswer, error) {
+	var first firstAnswer
+	s := submission{history: *l.history(m), open: []submitted{{p, &first}}}
+	if err := s.run(ctx); err != nil {
+		return firstAnswer{}, err
+	}
+	return first, first.Err
+}
+
+// submitAll is submit for each of posts in turn.
+func (l *Ledger) submitAll(ctx context.Context, m Merchant, posts []Posting) (_ []Answer, mayHavePosted bool, _ error) {
+	s, firsts := submission{history: *l.history(m), ordered: true, open: make([]submitted, len(posts))}, make([]firstAnswer, len(posts))
+	for i, p := range posts {
+		s.open[i] = submitted{p.proto(), &firsts[i]}
+	}
+	err := s.run(ctx)
+	if err == nil && s.elsewhere {
+		err = s.lasts(ctx)
+	}
+	answers := make([]Answer, len(posts))
+	for i, first := range firsts {
+		answers[i] = first.Answer
+	}
+	return answers, s.mayHavePosted, err
+}
+
+func (s *submission) run(ctx context.Context) error {
+	for fruitless := 0; len(s.open) > 0; {
+		wave := s.open[:s.waveLength()]
+		size := len(wave)
+		if err := s.send(ctx, wave); err != nil {
+			return err
+		}
+		left := withoutAnswers(wave)
+		if len(left) < size {
+			fruitless, s.ended = 0, api.HoldsEnded_HOLDS_ENDED_NONE
+		} else if fruitless++; fruitless == postAttempts {
+			return s.m.archiveKeptMoving()
+		}
+		s.open = s.open[size-len(left):]
+		copy(s.open, left)
+	}
+	return nil
+}
+
+func withoutAnswers(posts []submitted) (left []submitted) {
+	for _, p := range posts {
+		if !p.into.given {
+			left = append(left, p)
+		}
+	}
+	return left
+}
+
+// waveLength returns how many of the open posts go in the next request, which is at least one.
+func (s *submission) waveLength() int {
+	var size int64
+	for n, p := range s.open {
+		if size += account.Size(len(p.Id), len(p.Data)) + 2*int64(len(s.m.Region)); n > 0 && size > bytesPerRequest || n == account.MaxPosts {
+			return n
+		}
+	}
+	return len(s.open)
+}
+
+// send answers a first part of wave, and clears the obstacle that stops the rest.
+func (s *submission) send(ctx context.Context, wave []submitted) error {
+	l, m := s.l, s.m
+	call := &api.Posts{Upkeep: &api.Upkeep{Copied: l.rounds.get(m), HoldsEnded: s.ended}}
+	if call.Upkeep.Copied > 0 {
+		if s.ordered && s.began == nil {
+			if err := s.begin(ctx); err != nil {
+				return err
+			}
+		}
+		var err error
+		if call.Upkeep.Checked, err = s.lookInArchive(ctx, wave); err != nil {
+			return err
+		}
+		if wave, s.elsewhere = withoutAnswers(wave), true; len(wave) == 0 {
+			return nil
+		}
+	}
+	if s.began != nil {
+		call.BeforeRevision = s.revision + recoveryLeap
+	}
+	call.Posts = make([]*api.Post, len(wave))
+	for i, p := range wave {
+		call.Posts[i] = p.Post
+	}
+	found, result, err := l.do(ctx, m, &api.LedgerOp{Call: &api.LedgerOp_Posts{Posts: call}})
+	posted := found.GetPosted()
+	if err == nil && (posted == nil || len(posted.Answers) > len(wave) || (len(posted.Answers) == len(wave)) != (posted.Obstacle == api.Obstacle_OBSTACLE_NONE)) {
+		err = errUnreadable
+	}
+	s.mayHavePosted = s.mayHavePosted || posted.GetAdded() > 0 || errors.Is(err, client.ErrOutcomeUnknown)
+	if err == nil && s.ordered {
+		err = s.saw(result)
+	}
+	if s.elsewhere = false; err != nil {
+		return err
+	}
+	l.remember(m, head{copied: posted.Copied, holding: posted.Holding})
+	l.noteWritten(m, posted.Written, posted.Added)
+	for i, answer := range posted.Answers {
+		*wave[i].into = firstAnswerOf(answer)
+	}
+	if len(posted.Answers) == len(wave) {
+		return nil
+	}
+	return s.clear(ctx, posted, wave[len(posted.Answers)])
+}
+
+func firstAnswerOf(a *api.FirstAnswer) firstAnswer {
+	first := firstAnswer{given: true}
+	switch {
+	case a.Verdict == api.Verdict_VERDICT_CONFLICT:
+		first.Err = ErrConflict
+	case a.Verdict == api.Verdict_VERDICT_OVERFLOWED:
+		first.Err = errOverflow
+	case a.Verdict != api.Verdict_VERDICT_POSTED:
+		first.Err = ErrDeclined
+	case a.ExpiresUnixMilli != 0:
+		first.hold = HoldReceipt{State: HoldOpen, Expires: time.UnixMilli(a.ExpiresUnixMilli).UTC()}
+	default:
+		first.Receipt = Receipt{Seq: a.Seq, Balance: a.Balance, Repeat: a.Repeat}
+	}
+	return first
+}
+
+// clear does what it takes for the next request to get past the obstacle that p has met, or returns why nothing can.
+func (s *submission) clear(ctx context.Context, posted *api.Posted, p submitted) (err error) {
+	l, m := s.l, s.m
+	switch posted.Obstacle {
+	case api.Obstacle_OBSTACLE_ARCHIVE, api.Obstacle_OBSTACLE_REVISION:
+		// The answer has told the latest round and revision.
+	case api.Obstacle_OBSTACLE_CHECK:
+		l.checked.set(m, 0)
+	case api.Obstacle_OBSTACLE_RECORD:
+		s.elsewhere = true
+		return s.repeat(ctx, p, &client.KeyValue{Value: posted.Record, Writer: posted.RecordWriter})
+	case api.Obstacle_OBSTACLE_SHORT:
+		s.ended, err = api.HoldsEnded_HOLDS_ENDED_ALL, l.releaseExpired(ctx, m)
+	case api.Obstacle_OBSTACLE_EXPIRED:
+		s.ended = api.HoldsEnded_HOLDS_ENDED_UNCONTESTED
+		_, err = l.releaseUncontested(ctx, m)
+	case api.Obstacle_OBSTACLE_NO_FUNDS:
+		return l.allowHolds(ctx, m)
+	case api.Obstacle_OBSTACLE_TOO_MANY_HOLDS:
+		return m.tooManyHolds()
+	case api.Obstacle_OBSTACLE_CLOSED:
+		return m.because(ErrClosed)
+	case api.Obstacle_OBSTACLE_FORMAT_1:
+		if !s.upgraded {
+			s.upgraded = true
+			return l.upgrade(ctx, m)
+		}
+		fallthrough
+	case api.Obstacle_OBSTACLE_DAMAGE:
+		return m.notNumbers(string(m.keys().head()))
+	default:
+		return errUnreadable
+	}
+	return err
+}
+
+// lookInArchive answers those of posts whose IDs are in the archive, and returns the latest check on which that relied.
+func (s *submission) lookInArchive(ctx context.Context, posts []submitted) (checked int64, _ error) {
+	checks := make([]checkpoint, len(posts))
+	look := func(i int) (err error) {
+		id := string(posts[i].Id)
+		if posts[i].HoldMillis != 0 {
+			id = holdAnswerID(id)
+		}
+		var record *client.KeyValue
+		if record, checks[i], err = s.l.archivedRecord(ctx, s.m, id); err == nil {
+			return s.repeat(ctx, posts[i], record)
+		} else if errors.Is(err, ErrNotFound) {
+			return nil
+		}
+		return err
+	}
+	if len(posts) == 1 {
+		err := look(0)
+		return int64(checks[0]), err
+	}
+	looks := s.l.together()
+	for i := range posts {
+		looks.Go(func() error { return look(i) })
+	}
+	err := looks.Wait()
+	return int64(slices.Max(checks)), err
+}
+
+// repeat answers p from the record of its ID.
+func (s *submission) repeat(ctx context.Context, p submitted, record *client.KeyValue) error {
+	first := firstAnswer{given: true}
+	if p.HoldMillis != 0 {
+		first.hold, first.Err = s.l.repeatHold(ctx, s.m, Hold{ID: string(p.Id), Amount: p.Amount}, record)
+		first.hold.Repeat = first.hold.Repeat && (first.hold.State != HoldOpen || !isBy(record, p.Writer))
+	} else {
+		a := attempt{Posting: Posting{ID: string(p.Id), Data: p.Data}, content: account.DigestOf(p.Amount, p.Data), writer: p.Writer}
+		first.Receipt, first.Err = s.l.repeat(ctx, s.m, &a, record)
+	}
+	if !isAnswer(first.Err) {
+		return first.Err
+	}
+	*p.into = first
+	return nil
+}
+
+// isBy reports whether an earlier copy of the call that has the given writer made record.
+func isBy(record *client.KeyValue, writer uint64) bool { return writer != 0 && record.Writer == writer }

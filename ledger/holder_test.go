@@ -1,0 +1,261 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/account"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/storage/state"
+	"tallybrook.example/leasekeeper/internal/storage/state/statetest"
+)
+
+// twin is one range that is called directly, and whose clock the test sets.
+type twin struct {
+	kv    client.Requester
+	books *Ledger
+
+	mu     sync.Mutex
+	engine *state.Engine
+	state  replica.State
+	now    time.Time
+	// twice has every write arrive again, and answers with what that copy gets.
+	twice    bool
+	requests uint64
+	// remembered counts the request IDs that have been stored.
+	remembered int
+}
+
+func newTwin(t testing.TB, typed bool) *twin {
+	engine, err := state.Open(state.Options{FS: vfs.NewMem(), Dir: "state", CacheBytes: 8 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = engine.Close() })
+	w := &twin{engine: engine, state: replica.Initial(&ranges.Descriptor{ID: 1}, 0), now: time.Date(2027, 1, 10, 23, 0, 0, 0, time.UTC)}
+	w.kv = waiting{client.Through(w.do).(client.Transactor)}
+	w.books = w.newLedger(typed)
+	return w
+}
+
+// waiting does nothing in the background.
+type waiting struct{ client.Transactor }
+
+func (w waiting) Start(ctx context.Context, b client.Batch, done func(client.Result, error)) {
+	done(w.Do(ctx, b))
+}
+
+func (w *twin) newLedger(typed bool) *Ledger {
+	l := NewDeterministic(w.kv, func() time.Time { return w.now })
+	l.typed, l.pause = func() bool { return typed }, 0
+	return l
+}
+
+func (w *twin) do(_ context.Context, req *api.Request) (*api.Response, error) {
+	shape, err := batch.Check(req)
+	if err != nil {
+		return &api.Response{Error: &api.Error{Code: api.Code_CODE_INVALID, Message: err.Error()}}, nil
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	now := clock.Wall(w.now.UnixNano())
+	if !shape.Writes {
+		resp, err := w.engine.ReadPaced(&api.Request{Batch: req.Batch}, w.state.Desc, nil, now, nil)
+		if err == nil && req.WantRevision {
+			resp.Revision = w.state.Revision
+		}
+		return resp, err
+	}
+	if batch.LedgerOpOf(req.Batch) != nil {
+		w.requests++
+		req.Id = &api.RequestID{UnixMilli: w.now.UnixMilli(), Nonce: fmt.Appendf(nil, "%016d", w.requests)}
+		trial, err := w.engine.NewEvaluator(&w.state).Evaluate(req, shape, now)
+		if err != nil {
+			return nil, err
+		} else if bytes.Contains(trial.Command.Data, req.Id.Nonce) {
+			w.remembered++
+		}
+		if w.twice {
+			if _, err := statetest.Write(w.engine, &w.state, req, now); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return statetest.Write(w.engine, &w.state, req, now)
+}
+
+// rounds matches those of a head that has been archived. They are revisions, which differ.
+var rounds = regexp.MustCompile(` [1-9]\d* [1-9]\d*$`)
+
+// dump returns all the keys and values of m, without its count of bytes written if it has had a hold.
+// There the general batch counts a post twice if it has to look for expired holds.
+func (w *twin) dump(t *testing.T, m Merchant) (lines []string) {
+	for kv, err := range w.kv.All(t.Context(), client.Prefix(string(m.keys())), client.ScanOptions{}) {
+		check(t, err)
+		if strings.HasSuffix(string(kv.Key), fundsKey) {
+			kv.Value = kv.Value[:bytes.LastIndexByte(kv.Value, ' ')]
+		}
+		if strings.HasSuffix(string(kv.Key), headKey) {
+			kv.Value = rounds.ReplaceAll(kv.Value, []byte(" ROUND ROUND"))
+		}
+		if key := string(kv.Key); strings.Contains(key, refusalLists) || strings.HasSuffix(key, listedKey) {
+			continue // The archiver names these by revisions, which differ.
+		}
+		lines = append(lines, fmt.Sprintf("%q=%q", kv.Key, kv.Value))
+	}
+	return lines
+}
+
+// randomCall returns a call to m, which prints its answer.
+func randomCall(r *rand.Rand, m, other Merchant) func(context.Context, *twin) string {
+	extremes := []int64{0, 1, -1, math.MaxInt64, math.MinInt64, math.MaxInt64 - 5, math.MinInt64 + 5}
+	number := func() int64 {
+		if r.IntN(8) == 0 {
+			return extremes[r.IntN(len(extremes))]
+		}
+		return 10 * (r.Int64N(7) - 3)
+	}
+	posting := func() Posting {
+		p := Posting{ID: fmt.Sprint("id", r.IntN(24)), Amount: number(), Data: [][]byte{nil, nil, []byte("a b"), []byte(strings.Repeat("0", 32) + " x")}[r.IntN(4)]}
+		if r.IntN(2) == 0 {
+			p.Floor = new(number())
+		}
+		if r.IntN(4) == 0 {
+			p.Time = time.UnixMilli([]int64{0, 5, 1_900_000_000_000, account.MaxUnixMilli}[r.IntN(4)])
+		}
+		return p
+	}
+	p, more, lasts := posting(), []Posting{posting(), posting(), posting()}, time.Duration(1+r.IntN(3))*time.Hour
+	transfer := Transfer{ID: p.ID, Legs: []Leg{{Merchant: m, Amount: -10, Floor: p.Floor}, {Merchant: other, Amount: 10}}}
+	kind := r.IntN(40)
+	return func(ctx context.Context, w *twin) string {
+		switch l := w.books; {
+		case kind < 14:
+			return fmt.Sprint(l.Post(ctx, m, p))
+		case kind < 18 && l.typed():
+			return fmt.Sprint(l.PostAll(ctx, m, more))
+		case kind < 18:
+			// PostAll's general batch counts the bytes of repeats too, and marks the day sooner.
+			var answers []Answer
+			for _, p := range more {
+				receipt, err := l.Post(ctx, m, p)
+				if !isAnswer(err) {
+					return fmt.Sprint([]Answer(nil), err)
+				}
+				answers = append(answers, Answer{receipt, err})
+			}
+			return fmt.Sprint(answers, nil)
+		case kind < 24:
+			return fmt.Sprint(l.Hold(ctx, m, Hold{ID: p.ID, Amount: max(p.Amount, -p.Amount, 1), For: lasts, Floor: p.Floor}))
+		case kind < 25:
+			return fmt.Sprint(l.Void(ctx, m, p.ID))
+		case kind < 26:
+			return fmt.Sprint(l.Capture(ctx, m, more[0].ID, transfer))
+		case kind < 28:
+			return fmt.Sprint(l.Transfer(ctx, transfer))
+		case kind < 31:
+			return fmt.Sprint(l.Open(ctx, m, "EUR"))
+		case kind < 32:
+			return fmt.Sprint(l.Close(ctx, m))
+		case kind < 33:
+			return fmt.Sprint(l.Archive(ctx, m, 1))
+		case kind < 35:
+			w.now = w.now.Add(lasts)
+		case kind < 36:
+			w.books = w.newLedger(l.typed())
+		case kind < 38:
+			return fmt.Sprint(l.List(ctx, m, int(lasts.Hours())*2))
+		}
+		return fmt.Sprint(w.books.Balance(ctx, m))
+	}
+}
+
+func without(lines, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(lines), func(line string) bool { return slices.Contains(others, line) })
+}
+
+// compareTwins makes the same calls of each twin, on a new account.
+func compareTwins(t *testing.T, general, typed *twin, number uint32, seed uint64) {
+	r, m, other := rand.New(rand.NewPCG(seed, 0)), Merchant{"east", number}, Merchant{"west", number}
+	typed.twice = r.IntN(2) == 0
+	const format1 = 6
+	kind := r.IntN(8)
+	start := [][]client.Op{
+		format1: {client.Put(m.keys().of(headKey), []byte("0")), client.Put(m.keys().of(seqKey), []byte("0"))},
+		{client.Put(m.keys().of(headKey), []byte("suspended"))},
+	}[kind]
+	for _, w := range []*twin{general, typed} {
+		_, err := w.kv.Do(t.Context(), client.Batch{Then: start})
+		_, opening := w.books.Open(t.Context(), other, "EUR")
+		check(t, errors.Join(err, opening))
+	}
+	for step := range 60 {
+		call := randomCall(r, m, other)
+		want, got := call(t.Context(), general), call(t.Context(), typed)
+		if want != got {
+			t.Fatalf("seed %d, call %d: the holder's answer is %q, and that of the general batch is %q", seed, step, got, want)
+		}
+		for _, w := range []*twin{general, typed} {
+			// The two may convert an account, or notice an expiry, at different calls. This has both do it.
+			if kind == format1 {
+				_, _ = w.books.convert(t.Context(), m)
+			}
+			_, _ = w.books.releaseUncontested(t.Context(), m)
+			check(t, w.books.Wait(t.Context()))
+		}
+		if want, got := general.dump(t, m), typed.dump(t, m); !slices.Equal(want, got) {
+			t.Fatalf("seed %d, call %d: only the holder has stored %v, and only the general batch %v", seed, step, without(got, want), without(want, got))
+		}
+	}
+}
+
+// Until an upgrade is final, posts and holds are the general batches of release 0.4.
+func FuzzTheHolderAnswersAndStoresAsTheGeneralBatchDoes(f *testing.F) {
+	for seed := range uint64(60) {
+		f.Add(seed)
+	}
+	general, typed, number := newTwin(f, false), newTwin(f, true), uint32(0)
+	f.Fuzz(func(t *testing.T, seed uint64) {
+		number++
+		typed.now = general.now
+		compareTwins(t, general, typed, number, seed)
+	})
+}
+
+func TestOnlyAPostWhoseRecordCannotAnswerItsRetryStoresARequestID(t *testing.T) {
+	w, m := newTwin(t, true), Merchant{"east", 1}
+	w.twice = true
+	expect := func(p Posting, want Receipt, wantErr error, remembered int) {
+		t.Helper()
+		w.remembered = 0
+		if got, err := w.books.Post(t.Context(), m, p); got != want || !errors.Is(err, wantErr) || w.remembered != remembered {
+			t.Fatalf("post %q got %+v and %v, and stored %d request IDs", p.ID, got, err, w.remembered)
+		}
+	}
+	expect(Posting{ID: "a", Amount: 5}, Receipt{Seq: 1, Balance: 5}, nil, 0)
+	expect(Posting{ID: "a", Amount: 5}, Receipt{Seq: 1, Balance: 5, Repeat: true}, nil, 0)
+	expect(Posting{ID: "b", Amount: -6, Floor: new(int64(0))}, Receipt{}, ErrDeclined, 0)
+	expect(Posting{ID: "c", Amount: 1}, Receipt{Seq: 2, Balance: 6}, nil, 0)
+	_, err := w.books.Archive(t.Context(), m, 1)
+	check(t, err)
+	w.books = w.newLedger(true)
+	// The first request is turned away, and the record that the second makes may leave the group.
+	expect(Posting{ID: "d", Amount: 1}, Receipt{Seq: 3, Balance: 7}, nil, 2)
+}
