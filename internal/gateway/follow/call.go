@@ -3,6 +3,7 @@ package follow
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -14,8 +15,7 @@ import (
 
 const (
 	// A call is given up after silence with no response, which is five missed surveys.
-	// The first response must also wait for a connection.
-	silence, firstSilence = time.Second, 2 * time.Second
+	silence = time.Second
 	// slowestLink, in bytes a second, sets the time that is allowed for a large response.
 	slowestLink = 64 << 10
 	// A response of over AnnouncedBytes is announced, so that a slow link is not taken for silence.
@@ -44,7 +44,8 @@ type call struct {
 	addr        string
 	// firstCredit is the size at which its window starts.
 	firstCredit int
-	// turns and delivered are the feed's.
+	// These are the feed's.
+	patience  *patience
 	turns     turns
 	delivered *atomic.Int64
 
@@ -56,7 +57,7 @@ type call struct {
 // startCall returns a call whose last event is an error, unless ctx ends first.
 func (f *follower) startCall(ctx context.Context, node ranges.NodeID) *call {
 	entry := f.detours.entry(node)
-	c := &call{node: node, entry: entry, addr: f.addrs[entry], turns: f.turns, delivered: &f.delivered, queued: make(chan struct{}, 1)}
+	c := &call{node: node, entry: entry, addr: f.addrs[entry], patience: f.patience, turns: f.turns, delivered: &f.delivered, queued: make(chan struct{}, 1)}
 	c.firstCredit = min(max(f.BufferBytes/max(len(f.addrs), 1), minWindow), maxWindow)
 	report := func(ctx context.Context, e event) (taken bool) {
 		select {
@@ -66,7 +67,12 @@ func (f *follower) startCall(ctx context.Context, node ranges.NodeID) *call {
 			return false
 		}
 	}
-	f.work.Go(func() { report(ctx, event{node: node, err: c.run(ctx, f.Cluster, report)}) })
+	failed := func(err error) { report(ctx, event{node: node, err: err}) }
+	f.work.Go(func() {
+		if err := c.run(ctx, f.Cluster, report, func() { f.work.Go(func() { failed(errLate) }) }); !errors.Is(err, errLate) {
+			failed(err)
+		}
+	})
 	return c
 }
 
@@ -83,7 +89,8 @@ func (c *call) send(req *api.PullRequest) {
 	}
 }
 
-func (c *call) run(ctx context.Context, cluster Cluster, report func(context.Context, event) bool) error {
+// run returns errLate if it has called late, after which it reports nothing.
+func (c *call) run(ctx context.Context, cluster Cluster, report func(context.Context, event) bool, late func()) error {
 	if c.addr == "" {
 		return fmt.Errorf("the address of node %d is not known yet", c.entry)
 	}
@@ -91,13 +98,24 @@ func (c *call) run(ctx context.Context, cluster Cluster, report func(context.Con
 	defer sending.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(firstSilence, cancel)
-	defer watchdog.Stop()
+	opening := c.patience.open(c.node, late, cancel)
+	var resp *api.PullResponse
 	stream, err := c.open(ctx, cluster)
+	if err == nil {
+		sending.Go(func() { c.keepSending(ctx, stream) })
+		resp, err = stream.Recv()
+	}
+	if err == nil {
+		err = c.checkSender(stream)
+	}
+	if opening.end(err == nil) {
+		return errLate
+	}
 	if err != nil {
 		return err
 	}
-	sending.Go(func() { c.keepSending(ctx, stream) })
+	watchdog := time.AfterFunc(silence, cancel)
+	defer watchdog.Stop()
 
 	var claim Claim
 	if cluster.OpenWindow != nil {
@@ -108,14 +126,7 @@ func (c *call) run(ctx context.Context, cluster Cluster, report func(context.Con
 	// room is for the response that comes next.
 	room := noReservation
 	defer func() { room.release() }()
-	for first, offered := true, false; ; first = false {
-		resp, err := stream.Recv()
-		if err == nil && first {
-			err = c.checkSender(stream)
-		}
-		if err != nil {
-			return err
-		}
+	for offered := false; err == nil; resp, err = stream.Recv() {
 		watchdog.Stop() // A slow consumer is not the node's fault.
 		switch {
 		case resp.NextBytes == 0:
@@ -143,6 +154,7 @@ func (c *call) run(ctx context.Context, cluster Cluster, report func(context.Con
 			watchdog.Reset(silence + time.Duration(resp.NextBytes)*time.Second/slowestLink)
 		}
 	}
+	return err
 }
 
 // keepSending leaves a broken stream's error for Recv to report.

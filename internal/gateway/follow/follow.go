@@ -55,12 +55,13 @@ type follower struct {
 	tracker *feed.Tracker
 	deliver func(*api.FeedResponse) error
 
-	addrs   map[ranges.NodeID]string
-	calls   map[ranges.NodeID]*call
-	detours detours
-	turns   turns
-	events  chan event
-	work    sync.WaitGroup
+	addrs    map[ranges.NodeID]string
+	calls    map[ranges.NodeID]*call
+	detours  detours
+	turns    turns
+	patience *patience
+	events   chan event
+	work     sync.WaitGroup
 	// delivered is as in window.
 	delivered atomic.Int64
 	// refusedBy has the nodes that have refused the caller's certificate since any node last answered.
@@ -84,7 +85,7 @@ func Run(ctx context.Context, cluster Cluster, req *api.FeedRequest, deliver fun
 	f := &follower{
 		Cluster: cluster, request: req, tracker: tracker, deliver: deliver,
 		began: time.Now(), keepaliveAt: clock.Mono(keepaliveEvery), giveUpAt: clock.Mono(roomTimeout),
-		detours: detours{failures: map[ranges.NodeID]int{}}, turns: newTurns(),
+		detours: detours{failures: map[ranges.NodeID]int{}}, turns: newTurns(), patience: newPatience(),
 		calls: map[ranges.NodeID]*call{}, refusedBy: map[ranges.NodeID]bool{}, events: make(chan event), nodes: make(chan *api.LocateResponse),
 	}
 	defer f.work.Wait()

@@ -9,7 +9,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // startLate runs a new feed whose calls each take so long to open, as on nodes that are short of CPU.
@@ -38,9 +37,10 @@ func startLate(t *testing.T, opening time.Duration) error {
 
 func TestAFeedStartsOnNodesThatAnswerLate(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		if err := startLate(t, 1500*time.Millisecond); err != nil {
-			t.Error(err)
+		for _, opening := range []time.Duration{1500 * time.Millisecond, 2500 * time.Millisecond, 12 * time.Second} {
+			if err := startLate(t, opening); err != nil {
+				t.Errorf("with calls that take %v to open: %v", opening, err)
+			}
 		}
-		known.Failure(t, "starved-feeds-never-start", startLate(t, 2500*time.Millisecond))
 	})
 }
