@@ -76,7 +76,7 @@ current, or after 'node confirm'.`,
 			}
 			go memory.UseHugePages(cmd.Context(), newBusyCheck())
 			if os.Getenv("GOMAXPROCS") == "" {
-				addThreads()
+				fitThreads(cmd.Context())
 			}
 			err := whileInPlace(cmd.Context(), pinned, cfg.Dir, func(ctx context.Context) error { return node.Run(ctx, cfg) })
 			cmd.Root().SetErr(impatientWriter{cfg.Log})

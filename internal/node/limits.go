@@ -4,13 +4,11 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"path"
 	"runtime"
-	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
+	"tallybrook.example/leasekeeper/internal/base/cgroup"
 	"tallybrook.example/leasekeeper/internal/base/disk"
 	"tallybrook.example/leasekeeper/internal/net/transport"
 )
@@ -18,7 +16,9 @@ import (
 const (
 	// minOpenFiles has room for a small cluster's links, the log and a few clients.
 	minOpenFiles = 128
-	maxHTTP      = 1024
+	// ampleOwnFiles is more than peers, the log and snapshots need.
+	ampleOwnFiles = 4096
+	maxHTTP       = 32768
 	// maxTables is every table of 500 GiB.
 	maxTables = 16_000
 	// ampleThreads is more than the reads that a node can have waiting on its disk.
@@ -37,9 +37,11 @@ type limits struct {
 // holds at most half as many connections again as it has clients. That leaves five
 // sixteenths for peers, the log and snapshots. Their need does not grow with the limit,
 // so clients get a second quarter of the files beyond the first 8,192.
+// HTTP also gets whatever the others cannot use.
 func shareFiles(files int) limits {
-	clients := files/4 + max(files-8192, 0)/4
-	return limits{clients: min(clients, transport.DefaultMaxClients), http: min(files/16, maxHTTP), tables: min(files/4, maxTables)}
+	l := limits{clients: min(files/4+max(files-8192, 0)/4, transport.DefaultMaxClients), tables: min(files/4, maxTables)}
+	l.http = min(max(files/16, files-l.clients*3/2-l.tables-ampleOwnFiles), maxHTTP)
+	return l
 }
 
 func (p *process) fitLimits() error {
@@ -48,16 +50,14 @@ func (p *process) fitLimits() error {
 		return fmt.Errorf("the process may open only %d files, and a node needs %d: raise 'ulimit -n'", files, minOpenFiles)
 	}
 	if p.limits = shareFiles(files); p.limits != shareFiles(math.MaxInt32) {
-		p.log.Info("fitting into a low limit on open files", "limit", files, "clients", p.limits.clients, "tables", p.limits.tables)
+		p.log.Info("fitting into a low limit on open files", "limit", files, "clients", p.limits.clients, "http", p.limits.http, "tables", p.limits.tables)
 	}
-	// Go needs a thread for each running goroutine, and one for each that waits on the disk.
-	if threads := min(softLimit(unix.RLIMIT_NPROC), cgroupTasks()); threads < ampleThreads {
-		share := max(threads/8, 2)
+	if share := MaxThreads(); share < ampleThreads/8 {
 		if runtime.GOMAXPROCS(0) > share {
 			runtime.GOMAXPROCS(share)
 		}
 		p.cfg.FS = disk.LimitReads(p.cfg.FS, share)
-		p.log.Info("fitting into a low limit on threads", "limit", threads, "disk_reads", share)
+		p.log.Info("fitting into a low limit on threads", "limit", threadLimit(), "disk_reads", share)
 	}
 	return nil
 }
@@ -70,22 +70,7 @@ func softLimit(resource int) int {
 	return int(min(limit.Cur, math.MaxInt32))
 }
 
-// cgroupTasks returns the lowest limit on tasks of the process's control group and
-// those above it, which is how systemd and container runtimes limit threads.
-func cgroupTasks() int {
-	lowest := math.MaxInt32
-	groups, _ := os.ReadFile("/proc/self/cgroup") // Without the file there is no such limit.
-	for line := range strings.Lines(string(groups)) {
-		fields := strings.SplitN(strings.TrimSpace(line), ":", 3)
-		if len(fields) < 3 || fields[1] != "" && fields[1] != "pids" {
-			continue
-		}
-		for group, last := fields[2], ""; group != last; group, last = path.Dir(group), group {
-			text, _ := os.ReadFile(path.Join("/sys/fs/cgroup", fields[1], group, "pids.max"))
-			if limit, err := strconv.Atoi(strings.TrimSpace(string(text))); err == nil {
-				lowest = min(lowest, limit)
-			}
-		}
-	}
-	return lowest
-}
+// MaxThreads returns how many goroutines may run at once. Go needs a thread for each of those, and one for each that waits on the disk.
+func MaxThreads() int { return max(threadLimit()/8, 2) }
+
+func threadLimit() int { return min(softLimit(unix.RLIMIT_NPROC), cgroup.Tasks(os.DirFS("/"))) }

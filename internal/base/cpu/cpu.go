@@ -2,13 +2,17 @@
 package cpu
 
 import (
+	"cmp"
 	"io/fs"
 	"os"
 	"runtime"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/cgroup"
 )
 
 // tick is the unit of /proc/stat, on every architecture that Go supports.
@@ -20,17 +24,32 @@ type Reading struct {
 	Used time.Duration
 	// Idle is the idle time of the cores that it may run on, or zero if the system does not tell.
 	Idle time.Duration
-	// Threads is how many cores it can use at once. Go fits that to a container's quota.
+	// Threads is how many cores it can use at once.
 	Threads int
+	// Quota may be from the time of the previous Reading.
+	Quota cgroup.Quota
 }
 
-// Read takes a Reading. It touches no disk.
-func Read() Reading {
+// Meter takes Readings. The zero value is ready, and is safe for concurrent use.
+type Meter struct {
+	quota  atomic.Pointer[cgroup.Quota]
+	asking atomic.Bool
+}
+
+// Read takes a Reading. It touches no disk, and does not wait for the kernel to tell the quota.
+func (m *Meter) Read() Reading {
+	if !m.asking.Swap(true) {
+		go func() {
+			m.quota.Store(new(cgroup.CPU(os.DirFS("/"))))
+			m.asking.Store(false)
+		}()
+	}
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for bad arguments.
 	return Reading{
 		Used: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()),
 		Idle: idleIn(os.DirFS("/")), Threads: min(runtime.GOMAXPROCS(0), runtime.NumCPU()),
+		Quota: *cmp.Or(m.quota.Load(), new(cgroup.Quota)),
 	}
 }
 
@@ -42,6 +61,14 @@ func (r Reading) Since(earlier Reading, elapsed time.Duration) (used, spare floa
 	// The idle time falls if the process is confined to fewer cores.
 	if r.Idle != 0 && r.Idle >= earlier.Idle {
 		spare = min(spare, float64(r.Idle-earlier.Idle)/float64(elapsed))
+	}
+	// A quota leaves cores idle that the process may not use. Its group's other processes may take the rest of it.
+	if quota := r.Quota; quota.Cores > 0 {
+		spare = min(spare, quota.Cores-used)
+		periods, throttled := quota.Periods-earlier.Quota.Periods, quota.Throttled-earlier.Quota.Throttled
+		if quota.Cores == earlier.Quota.Cores && 0 < throttled && throttled <= periods {
+			spare *= 1 - float64(throttled)/float64(periods)
+		}
 	}
 	return used, max(spare, 0)
 }

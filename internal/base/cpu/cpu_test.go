@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/fstest"
 	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/cgroup"
 )
 
 func TestIdleTimeIsOfTheAllowedCores(t *testing.T) {
@@ -24,17 +26,20 @@ func TestIdleTimeIsOfTheAllowedCores(t *testing.T) {
 
 func TestSpareCores(t *testing.T) {
 	const s = time.Second
-	earlier := Reading{Used: 10 * s, Idle: 100 * s}
+	var none cgroup.Quota
+	earlier := Reading{Used: 10 * s, Idle: 100 * s, Quota: cgroup.Quota{Cores: 3, Periods: 100, Throttled: 5}}
 	for _, c := range []struct {
 		name        string
 		later       Reading
 		used, spare float64
 	}{
-		{"other processes take some", Reading{12 * s, 101 * s, 4}, 1, 0.5},
-		{"a quota leaves less than is idle", Reading{13 * s, 160 * s, 2}, 1.5, 0.5},
-		{"the system tells no idle time", Reading{12 * s, 0, 4}, 1, 3},
-		{"the process has lost some cores", Reading{12 * s, 30 * s, 4}, 1, 3},
-		{"system calls took it past its threads", Reading{16 * s, 160 * s, 2}, 3, 0},
+		{"other processes take some", Reading{12 * s, 101 * s, 4, none}, 1, 0.5},
+		{"a new quota is nearly used up", Reading{11 * s, 160 * s, 4, cgroup.Quota{Cores: 0.75}}, 0.5, 0.25},
+		{"others use up a shared quota", Reading{12 * s, 160 * s, 4, cgroup.Quota{Cores: 3, Periods: 120, Throttled: 20}}, 1, 0.5},
+		{"its threads leave less than is idle", Reading{13 * s, 160 * s, 2, none}, 1.5, 0.5},
+		{"the system tells no idle time", Reading{12 * s, 0, 4, none}, 1, 3},
+		{"the process has lost some cores", Reading{12 * s, 30 * s, 4, none}, 1, 3},
+		{"system calls took it past its threads", Reading{16 * s, 160 * s, 2, none}, 3, 0},
 	} {
 		if used, spare := c.later.Since(earlier, 2*s); used != c.used || spare != c.spare {
 			t.Errorf("%s: got %v used and %v spare", c.name, used, spare)
