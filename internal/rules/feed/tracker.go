@@ -40,7 +40,9 @@ type Tracker struct {
 	// latest is the highest committed timestamp that any node has reported.
 	latest clock.Timestamp
 	// unassigned means that some piece has lost its source since the last Step.
-	unassigned         bool
+	unassigned bool
+	// searching means that some piece was left without one by that Step.
+	searching          bool
 	nextStep, nextMark clock.Mono
 }
 
@@ -157,6 +159,10 @@ func (t *Tracker) Receive(node ranges.NodeID, resp *api.PullResponse) {
 			}
 		}
 	}
+	// A step looks at every piece, so a new feed takes one early only for an answer that may bring its first mark.
+	if t.starting && resp.Closed != 0 && clock.Timestamp(resp.Closed) >= t.cursor.Time && (s.closedFor != resp.Request || s.closed < t.cursor.Time) {
+		t.nextStep = 0
+	}
 	if resp.Closed != 0 {
 		s.closed, s.closedFor = clock.Timestamp(resp.Closed), resp.Request
 	}
@@ -166,8 +172,9 @@ func (t *Tracker) Receive(node ranges.NodeID, resp *api.PullResponse) {
 			// The time was chosen in a history that has ended. With this epoch, its cursor would pass the override unseen.
 			t.cursor.Time = 0
 			t.subscribeAgain(Present, 0)
+			t.unassigned = true
 		}
-		t.cursor.Epoch, t.nextStep = max(t.cursor.Epoch, ranges.RecoveryEpoch(resp.RecoveryEpoch)), 0
+		t.cursor.Epoch = max(t.cursor.Epoch, ranges.RecoveryEpoch(resp.RecoveryEpoch))
 	}
 }
 
@@ -218,10 +225,10 @@ func (t *Tracker) Fail(node ranges.NodeID, now clock.Mono) {
 // Step returns the requests to send now, and a mark to deliver, or nil. It should follow each
 // batch of calls to Receive and Fail. The error wraps ErrCompacted, and ends the feed.
 func (t *Tracker) Step(now clock.Mono) (sends []Send, mark *api.FeedMark, err error) {
-	if now < t.nextStep && !t.unassigned {
+	if !t.unassigned && (now < t.nextStep || now < t.nextMark && !t.searching) {
 		return nil, nil, nil
 	}
-	t.nextStep, t.unassigned = now.Add(StepEvery/2), false
+	t.nextStep, t.unassigned, t.searching = now.Add(StepEvery/2), false, false
 	closed := Present
 	for _, piece := range t.pieces.All() {
 		piece.State.takeClosed()
@@ -233,6 +240,7 @@ func (t *Tracker) Step(now clock.Mono) (sends []Send, mark *api.FeedMark, err er
 			if err := t.assign(piece, now); err != nil {
 				return nil, nil, err
 			}
+			t.searching = t.searching || piece.State.source == nil
 		}
 	}
 	return t.requests(), mark, nil

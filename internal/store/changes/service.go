@@ -1,7 +1,10 @@
 // Package changes is a store's side of the change feed. It has the node's history written and
 // trimmed, and reads it for consumers. Package feed has the consumers' side.
 //
-// A consumer's session runs on its own goroutine. The loop never waits for one, and none keeps
+// The node reads its history and surveys its ranges once for all the sessions that are keeping up.
+// A session reads by itself only for keys that are behind, or whose range is changing.
+//
+// Each session runs on its own goroutine. The loop never waits for one, and none keeps
 // any history from being deleted.
 package changes
 
@@ -21,10 +24,6 @@ const (
 	// DefaultAge is how long history is kept, unless it needs over one part in diskShare of the disk.
 	DefaultAge = time.Hour
 	diskShare  = 10
-
-	// closesPerTick bounds the extra renewals of all feeds together. The 1,333 leases of a node in a
-	// full-size cluster then take 0.7 s.
-	closesPerTick = 200
 )
 
 // Service is safe from any goroutine, apart from Tick.
@@ -33,9 +32,14 @@ type Service struct {
 	server   *serve.Server
 	replicas *replicas.Set
 
+	dispatcher *dispatcher
+	// requests counts the requests that have brought subscriptions, and so gives them an order that rests on no clock.
+	requests atomic.Uint64
+
 	// These belong to the loop.
-	writing    bool
-	closesLeft int
+	writing      bool
+	renewals     []*renewal
+	renewalsLeft int
 
 	// squeezed thins the warnings of a disk that stays nearly full.
 	squeezed rate.Sometimes
@@ -49,15 +53,16 @@ func New(l *loop.Loop, server *serve.Server, set *replicas.Set) *Service {
 	// A restart applies the Raft log again only from the engine's last flush, and the receiver of a
 	// snapshot never applies what is in it. So the history of those writes has to be durable by then.
 	l.Engine.SetBarrier(l.History.Sync)
-	return &Service{loop: l, server: server, replicas: set, squeezed: rate.Sometimes{Interval: 10 * time.Minute}}
+	return &Service{loop: l, server: server, replicas: set, dispatcher: newDispatcher(l.History), squeezed: rate.Sometimes{Interval: 10 * time.Minute}}
 }
 
 // Tick runs on the loop.
 func (s *Service) Tick() {
-	s.closesLeft = closesPerTick
+	s.renewalsLeft = renewalsPerTick
 	if s.sessions.Load() > 0 {
-		s.closesLeft = s.loop.Admission.Share(closesPerTick)
+		s.renewalsLeft = s.loop.Admission.Share(renewalsPerTick)
 	}
+	s.renew()
 	if s.writing || !s.loop.History.Backlog() {
 		return
 	}
@@ -67,18 +72,6 @@ func (s *Service) Tick() {
 		return nil
 	}
 	s.loop.Work(loop.ChoreLane, write, func() { s.writing = false })
-}
-
-// closeTime has leaders log an entry ahead of their next renewals. Those that the budget does not
-// cover are left out, and their sessions ask again.
-func (s *Service) closeTime(leaders []*replicas.Replica) {
-	s.loop.Post(func() {
-		for _, r := range leaders {
-			if s.closesLeft > 0 && r.CloseTimeNow() {
-				s.closesLeft--
-			}
-		}
-	}, nil)
 }
 
 // Retention bounds a node's history. A zero field means the default.

@@ -24,14 +24,18 @@ const (
 
 // Session answers one Pull call. One goroutine uses it.
 //
-// A single reader goes through the node's history for all the subscriptions, and is moved back
-// when a new one needs that. The history has only writes, so closed timestamps of idle ranges
-// come from a regular survey of the replicas.
+// Keys that have had every write so far are attached to a shared range, and get their records through the inbox.
+// For the others the session has a reader of its own, which is moved back when a new subscription needs that.
+// The history has only writes, so closed timestamps of idle ranges come from a regular survey.
 type Session struct {
 	service *Service
 	filter  feed.Filter
 	maxLag  time.Duration
-	reader  *history.Reader
+	inbox   *inbox
+	// reader is nil while no subscription is reading.
+	reader *history.Reader
+	// rewound means that the last survey has given the reader more to do.
+	rewound bool
 	// passes counts the times that the reader has come to the end of the history.
 	passes        uint64
 	subscriptions feed.SpanMap[subscription]
@@ -45,7 +49,11 @@ type Session struct {
 	epoch    ranges.RecoveryEpoch
 	latest   clock.Timestamp
 	surveyAt clock.Mono
-	memory   int
+	// interval is the time between surveys, as the last one chose it.
+	interval time.Duration
+	// awaited counts the pieces that the first mark was waiting for, at that survey.
+	awaited int
+	memory  int
 	// response is the one that the present step is building.
 	response *api.PullResponse
 }
@@ -58,7 +66,11 @@ type subscription struct {
 	after, closed clock.Timestamp
 	generation    uint64
 	search        bool
-	// reading means that the reader has not passed any record that the keys still need.
+	// arrived is the value of Service.requests that its request was given.
+	arrived uint64
+	// shared, if set, has dispatched every record that the keys still need, or will until it is retired.
+	shared *sharedRange
+	// reading means that the session's own reader has not passed any record that the keys still need.
 	reading bool
 	// expected is a write that the replica had applied when Session.passes was pass. So after
 	// one more pass, the keys have had it unless the history lacks something.
@@ -68,8 +80,6 @@ type subscription struct {
 	stuck, ended bool
 	// keptAfter is where that gap ends.
 	keptAfter clock.Timestamp
-	// check is nil unless the keys have waited for their lease to be confirmed.
-	check *leaseCheck
 }
 
 // NewSession returns a session with no subscriptions, which the caller must close. The error
@@ -80,11 +90,14 @@ func (s *Service) NewSession(req *api.FeedRequest) (*Session, error) {
 		return nil, err
 	}
 	s.sessions.Add(1)
-	return &Session{service: s, filter: filter, maxLag: maxLag, reader: s.loop.History.NewReader(), memory: sessionBytes}, nil
+	return &Session{service: s, filter: filter, maxLag: maxLag, inbox: s.dispatcher.open(filter), memory: sessionBytes}, nil
 }
 
 // Close must be called once.
-func (s *Session) Close() { s.service.sessions.Add(-1) }
+func (s *Session) Close() {
+	s.service.dispatcher.close(s.inbox)
+	s.service.sessions.Add(-1)
+}
 
 // Memory returns about how many bytes the session keeps between its steps.
 func (s *Session) Memory() int { return s.memory }
@@ -93,6 +106,10 @@ func memoryOf(span keys.Span) int { return len(span.Start) + len(span.End) + pie
 
 // Subscribe takes a request's subscriptions. An error is as for NewSession, and ends the session.
 func (s *Session) Subscribe(req *api.PullRequest) error {
+	if len(req.Subscriptions) == 0 {
+		return nil
+	}
+	arrived := s.service.requests.Add(1)
 	for _, sub := range req.Subscriptions {
 		span := keys.Span{Start: sub.GetStart(), End: sub.GetEnd()}
 		if err := feed.CheckSpan(span); err != nil {
@@ -103,15 +120,20 @@ func (s *Session) Subscribe(req *api.PullRequest) error {
 			return fmt.Errorf("%w: the subscription to %v reaches outside the feed's span", feed.ErrInvalid, span)
 		}
 		s.memory += memoryOf(span)
-		s.subscriptions.Set(span, subscription{after: clock.Timestamp(sub.GetAfter()), generation: sub.GetGeneration(), search: sub.GetSearch()})
-		s.request, s.maxEpoch, s.closeThrough = req.Number, ranges.RecoveryEpoch(req.RecoveryEpoch), clock.Timestamp(req.CloseThrough)
-		s.surveyAt = 0
+		s.subscriptions.Set(span, subscription{after: clock.Timestamp(sub.GetAfter()), generation: sub.GetGeneration(), search: sub.GetSearch(), arrived: arrived})
 	}
+	s.request, s.maxEpoch, s.closeThrough = req.Number, ranges.RecoveryEpoch(req.RecoveryEpoch), clock.Timestamp(req.CloseThrough)
+	s.surveyAt = 0
 	return nil
 }
 
-// Appended returns a channel that is closed once the history has more for Step to read.
-func (s *Session) Appended() <-chan struct{} { return s.reader.Appended() }
+// Appended returns a channel that is ready once there may be more for Step to send.
+func (s *Session) Appended() <-chan struct{} {
+	if s.reader != nil {
+		return s.reader.Appended()
+	}
+	return s.inbox.ready
+}
 
 // Idle returns how long it is until Step is due, if nothing is appended.
 func (s *Session) Idle() time.Duration {
@@ -122,17 +144,20 @@ func (s *Session) Idle() time.Duration {
 // nil, and whether it has come to the end of the history.
 // An error wraps feed.ErrRewritten, and ends the session.
 func (s *Session) Step() (_ *api.PullResponse, caughtUp bool, err error) {
-	resp, now := &api.PullResponse{Request: s.request}, s.service.loop.Clock.Now().Mono
+	resp := &api.PullResponse{Request: s.request}
 	s.response = resp
 	defer func() { s.response = nil }()
-	surveying := now >= s.surveyAt
-	if surveying {
-		if err := s.survey(now); err != nil {
+	if caughtUp, err = s.read(); err != nil {
+		return nil, false, err
+	}
+	// The survey comes second, so that keys which have just caught up are attached before their range moves on.
+	if s.Idle() == 0 {
+		if err := s.survey(); err != nil {
 			return nil, false, err
 		}
-	}
-	if caughtUp, err = s.read(); err != nil || !surveying && len(resp.Changes) == 0 {
-		return nil, caughtUp, err
+		caughtUp = caughtUp && !s.rewound
+	} else if len(resp.Changes) == 0 {
+		return nil, caughtUp, nil
 	}
 	s.service.sent.Add(uint64(len(resp.Changes)))
 	wall := s.service.server.Now()
@@ -143,36 +168,57 @@ func (s *Session) Step() (_ *api.PullResponse, caughtUp bool, err error) {
 
 // read adds changes to the response, and reports whether it has come to the end of the history.
 func (s *Session) read() (caughtUp bool, _ error) {
+	records, more, overrun := s.service.dispatcher.take(s.inbox)
+	if overrun {
+		for _, p := range s.subscriptions.All() {
+			p.State.shared = nil
+		}
+		s.surveyAt = 0
+	}
+	sent := 0
+	deliver := func(record *history.Record, from *sharedRange) error {
+		changes := len(s.response.Changes)
+		err := s.deliver(record, from)
+		sent += (len(s.response.Changes) - changes) * sizeOf(record)
+		return err
+	}
+	for _, next := range records {
+		if err := deliver(next.Record, next.of); err != nil {
+			return false, err
+		}
+	}
+	if s.reader == nil {
+		return !more, nil
+	}
 	defer s.reader.Shed()
-	for read, sent := 0, 0; read < stepReadBytes && sent < stepSendBytes; {
+	for read := 0; read < stepReadBytes && sent < stepSendBytes; {
 		record := s.reader.Next()
 		if record == nil {
 			s.passes++
-			return true, nil
+			return !more, nil
 		}
-		changes := len(s.response.Changes)
-		if err := s.deliver(record); err != nil {
+		if err := deliver(record, nil); err != nil {
 			return false, err
 		}
-		read += len(record.Effects) + recordBytes
-		sent += (len(s.response.Changes) - changes) * (len(record.Effects) + recordBytes)
+		read += sizeOf(record)
 	}
 	return false, nil
 }
 
-// deliver gives a record to the keys that need it next. Neighbours share one change, so that a
-// batch stays whole although its range has split since.
-func (s *Session) deliver(record *history.Record) error {
+// deliver gives a record to the keys that need it next. Neighbours share one change, so that a batch stays
+// whole although its range has split since. from is nil for a record from the session's own reader.
+func (s *Session) deliver(record *history.Record, from *sharedRange) error {
 	var run keys.Span
 	running := false
 	for _, p := range s.subscriptions.Within(record.Span) {
 		sub := &p.State
 		switch {
-		case !sub.reading || sub.stuck || record.Time <= sub.after || superseded(record.Generation, sub):
+		case sub.shared != from || from == nil && !sub.reading || sub.stuck || record.Time <= sub.after || superseded(record.Generation, sub):
 			continue
 		case record.Epoch > s.maxEpoch:
 			return rewritten(p.Span, record.Epoch)
-		case record.Previous > sub.after:
+		case from == nil && record.Previous > sub.after:
+			// The dispatcher checks that itself, and leaves out the writes that the feed does not want.
 			sub.stuck, sub.keptAfter = true, record.Previous
 			continue
 		}

@@ -1,8 +1,6 @@
 package changes
 
 import (
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -14,15 +12,20 @@ import (
 
 const (
 	// surveyEvery is how soon a session notices a renewal, or that a lease has moved. While a
-	// consumer waits for its first mark, surveys come at the shorter interval.
+	// consumer's first mark waits for only a few ranges, surveys come at the shorter interval.
 	surveyEvery, urgentSurveyEvery = 200 * time.Millisecond, 40 * time.Millisecond
 	// markDelay is about the longest from a range's closing of a time to the mark after the next.
 	markDelay = 1100 * time.Millisecond
 )
 
-// survey compares each subscription with the node's replica of its keys, if there is one.
-func (s *Session) survey(now clock.Mono) error {
-	s.surveyAt = now.Add(surveyEvery)
+// survey brings each subscription up to date with its shared range, or else with the node's replica of its keys.
+func (s *Session) survey() error {
+	d := s.service.dispatcher
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := s.service.loop.Clock.Now().Mono
+	s.service.surveyShared(now, max(s.interval, urgentSurveyEvery))
+	s.awaited, s.rewound = 0, false
 	reading := s.service.server.Timestamps.Read(s.service.server.Now())
 	// Ranges should have closed this much. One that was asked to close the future could not.
 	due := reading.Add(-max(s.maxLag-markDelay, surveyEvery))
@@ -30,64 +33,99 @@ func (s *Session) survey(now clock.Mono) error {
 		due = max(due, s.closeThrough)
 	}
 
-	var late []*replicas.Replica
+	var wanted []*renewal
 	local := s.service.replicas.Published()
 	// Dividing a piece adds the rest of it just after it.
 	for i := 0; i < len(s.subscriptions.All()); i++ {
-		p, r, progress := s.isolate(local, i)
-		if r == nil || superseded(progress.Desc.Generation, &p.State) {
-			s.surveyWithoutReplica(p)
-			continue
+		sub := &s.subscriptions.All()[i].State
+		if sub.shared != nil && (sub.shared.retired || sub.stuck) {
+			s.takePosition(sub)
+			sub.shared = nil
 		}
-		if epoch := progress.Desc.RecoveryEpoch(); epoch > s.maxEpoch {
-			return rewritten(p.Span, epoch)
-		}
-		// A new feed starts from the latest timestamp once all its keys have reported a closed one.
-		// A deposed leader lacks its successor's writes, so only a leaseholder may report.
-		if p.State.after == feed.Present {
-			switch grant := r.Shared.Grant.Load(); {
-			case !grant.Valid(s.service.loop.Clock.Now()) || !grant.Desc.Span.Covers(p.Span):
-				progress.Closed = 0
-			case s.closeThrough == 0 && !confirmLease(r, &p.State):
-				// The consumer has yet to choose its time, and a machine that was frozen passes Valid.
-				s.surveyAt = now.Add(urgentSurveyEvery)
-				continue
+		if sub.shared == nil {
+			if err := s.surveyAlone(local, i, now); err != nil {
+				return err
 			}
 		}
-		// The timestamp is read after the lease, which may have begun only just now.
-		s.epoch, s.latest = max(s.epoch, progress.Desc.RecoveryEpoch()), max(s.latest, clock.Timestamp(r.Shared.Time.Load()))
-		if s.surveyReplica(p, ranges.NodeID(r.Shared.Leader.Load()), &progress); p.State.ended {
+		r := sub.shared
+		if r == nil {
 			continue
 		}
-		if progress.Closed < due {
-			late = append(late, r)
+		if r.epoch > s.maxEpoch {
+			return rewritten(s.subscriptions.All()[i].Span, r.epoch)
 		}
-		if progress.Closed < s.closeThrough {
-			s.surveyAt = now.Add(urgentSurveyEvery)
+		if r.usedAt = now; s.surveyAttached(sub, due) {
+			wanted = append(wanted, &r.renewal)
 		}
 	}
-	if len(late) > 0 {
-		s.service.closeTime(slices.Compact(late))
+	if len(wanted) > 0 {
+		s.service.queueRenewals(wanted)
 	}
+	if s.interval = surveyEvery; 0 < s.awaited && s.awaited <= renewalsPerTick {
+		s.interval = urgentSurveyEvery
+	}
+	// All sessions come back together, so that none acts on an old survey.
+	s.surveyAt = d.surveyedAt.Add(s.interval)
 	s.sumUp()
 	return nil
 }
 
-// leaseCheck is the outcome of one call of ConfirmLease. Neither field is set until that is known.
-type leaseCheck struct{ held, failed atomic.Bool }
-
-// confirmLease reports whether this node is known to have held the lease at some moment since sub
-// arrived. If not, it starts to find out, unless it is doing so already.
-func confirmLease(r *replicas.Replica, sub *subscription) bool {
-	if sub.check == nil || sub.check.failed.Load() {
-		check := new(leaseCheck)
-		sub.check = check
-		r.ConfirmLease(func(held bool) {
-			check.held.Store(held)
-			check.failed.Store(!held)
-		})
+// takePosition moves attached keys on to where their range is, unless they have yet to be sent one of its records.
+func (s *Session) takePosition(sub *subscription) {
+	if r := sub.shared; sub.after != feed.Present && !sub.stuck && r.epoch <= s.maxEpoch && s.inbox.hasTaken(r) {
+		sub.after, sub.closed = max(sub.after, r.after), max(sub.closed, r.closed)
 	}
-	return sub.check.held.Load()
+}
+
+// surveyAttached reports whether the range's renewal must be queued.
+func (s *Session) surveyAttached(sub *subscription, due clock.Timestamp) (queue bool) {
+	r := sub.shared
+	// A new feed starts from the latest timestamp once all its keys have reported a closed one.
+	// A deposed leader lacks its successor's writes, so only a leaseholder may report.
+	switch {
+	case sub.after != feed.Present:
+		s.takePosition(sub)
+	case r.seen.request < sub.arrived:
+		s.awaited++
+		return s.closeThrough == 0 && r.renewal.wantConfirmed(sub.arrived)
+	case !r.seen.leased:
+	case s.closeThrough == 0 && r.seen.confirmed < sub.arrived:
+		// The consumer has yet to choose its time, and a machine that was frozen believes in its lease.
+		s.awaited++
+		return r.renewal.wantConfirmed(sub.arrived)
+	default:
+		sub.closed = max(sub.closed, r.seen.closed)
+	}
+	s.epoch, s.latest = max(s.epoch, r.epoch), max(s.latest, r.seen.latest)
+	if sub.closed < s.closeThrough {
+		s.awaited++
+	}
+	return r.seen.closed < due && r.renewal.wantClosed(due)
+}
+
+// surveyAlone compares the piece at position i with the node's replica of its keys, and attaches it if it can.
+func (s *Session) surveyAlone(local replicas.Entries, i int, now clock.Mono) error {
+	p, r, progress := s.isolate(local, i)
+	sub := &p.State
+	if r == nil || superseded(progress.Desc.Generation, sub) {
+		s.surveyWithoutReplica(p)
+		return nil
+	}
+	if epoch := progress.Desc.RecoveryEpoch(); epoch > s.maxEpoch {
+		return rewritten(p.Span, epoch)
+	}
+	if sub.after == feed.Present {
+		progress.Closed = 0 // Only a shared range knows whether its lease is held.
+	}
+	s.epoch, s.latest = max(s.epoch, progress.Desc.RecoveryEpoch()), max(s.latest, clock.Timestamp(r.Shared.Time.Load()))
+	leader := ranges.NodeID(r.Shared.Leader.Load())
+	if s.surveyReplica(p, leader, &progress); sub.ended || leader != s.service.loop.Node {
+		return nil
+	}
+	if shared := s.service.share(r, progress.Desc, now); shared != nil && sub.after >= shared.written && !superseded(shared.desc.Generation, sub) {
+		sub.shared, sub.reading = shared, false
+	}
+	return nil
 }
 
 // isolate shortens the piece at position i until one replica has all of its keys, or none has any.
@@ -116,7 +154,7 @@ func (s *Session) surveyReplica(p *piece, leader ranges.NodeID, progress *replic
 	case progress.LastWrite <= sub.after:
 		// The keys have had every write, so they need no history however old their position is.
 		sub.after, sub.closed = max(sub.after, progress.Time), max(sub.closed, progress.Closed)
-		sub.reading, sub.stuck = true, false
+		sub.reading, sub.stuck = false, false
 	case sub.stuck, passed && sub.after < sub.expected, sub.after < progress.Copied && !sub.search:
 		s.end(p, api.EndReason_END_REASON_GAP, leader, progress.Desc)
 		return
@@ -143,7 +181,11 @@ func (s *Session) surveyWithoutReplica(p *piece) {
 }
 
 func (s *Session) startReading(sub *subscription, expected clock.Timestamp) {
+	if s.reader == nil {
+		s.reader = s.service.loop.History.NewReader()
+	}
 	s.reader.Rewind(sub.after)
+	s.rewound = true
 	sub.reading, sub.expected, sub.pass = true, expected, s.passes
 }
 
@@ -166,13 +208,14 @@ func (s *Session) end(p *piece, reason api.EndReason, leader ranges.NodeID, desc
 func (s *Session) sumUp() {
 	s.subscriptions.DeleteFunc(func(p *piece) bool { return p.State.ended })
 	s.memory = sessionBytes
+	reading := false
 	for i, p := range s.subscriptions.All() {
 		if closed := int64(p.State.closed); i == 0 || closed < s.response.Closed {
 			s.response.Closed = closed
 		}
-		s.memory += memoryOf(p.Span)
+		s.memory, reading = s.memory+memoryOf(p.Span), reading || p.State.reading
 	}
-	if len(s.subscriptions.All()) == 0 {
-		s.reader.SkipToEnd()
+	if !reading {
+		s.reader = nil
 	}
 }

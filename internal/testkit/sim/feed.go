@@ -34,6 +34,11 @@ type consumer struct {
 	ended error
 	// patient makes it try again when the only node that has some change is down for long.
 	patient bool
+	// shard is nil until its first mark. It is compared with writes, which are all that have been delivered.
+	shard  *shard
+	writes []keyWrite
+	// divert, if set, takes the responses in place of the judge.
+	divert func(*api.FeedResponse)
 }
 
 // newConsumer starts a feed now.
@@ -112,6 +117,10 @@ func (c *consumer) step() {
 }
 
 func (c *consumer) deliver(resp *api.FeedResponse) {
+	if c.divert != nil {
+		c.divert(resp)
+		return
+	}
 	if c.unscanned != 0 {
 		c.held = append(c.held, resp)
 		return
@@ -120,6 +129,7 @@ func (c *consumer) deliver(resp *api.FeedResponse) {
 	for _, change := range resp.Changes {
 		c.tally.FeedChanges++
 		c.closing.check(change)
+		c.writes = append(c.writes, writesOf(change)...)
 		err = errors.Join(err, c.judge.Change(change))
 	}
 	if resp.Mark != nil {
@@ -129,6 +139,9 @@ func (c *consumer) deliver(resp *api.FeedResponse) {
 		violated(0, "%v", err)
 	}
 	if resp.Mark != nil && c.judge.Marks == 1 {
+		if c.patient {
+			c.startShard(resp.Mark)
+		}
 		c.unscanned = 1<<userGroups - 1
 		c.scan()
 	}
@@ -210,6 +223,9 @@ func (c *consumer) check() {
 	}
 	if err := c.judge.Compare(stored); err != nil {
 		violated(0, "%v", err)
+	}
+	if c.shard != nil {
+		c.shard.compare(c.writes)
 	}
 	c.tally.FeedsJudged++
 	c.stop()
