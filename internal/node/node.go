@@ -153,10 +153,10 @@ func (p *process) listenForHTTP() error {
 		return err
 	}
 	p.web.Guard(p.guard)
-	if bounded := transport.Bound(listener, p.limits.http); p.keyring != nil {
-		p.web.StartTLS(bounded, p.keyring)
+	if p.keyring != nil {
+		p.web.StartTLS(listener, p.limits.http, p.keyring)
 	} else {
-		p.web.Start(bounded)
+		p.web.Start(listener, p.limits.http)
 	}
 	return nil
 }

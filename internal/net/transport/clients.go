@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -85,7 +84,7 @@ func (c *connCount) count() int {
 	return len(c.conns)
 }
 
-// push is displace without its search for closed connections, which a flood would make it repeat.
+// push adds conn, and closes the oldest connection if there is no room. It does not search for closed ones, which a flood would make it repeat.
 func (c *connCount) push(conn socket, limit int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -96,39 +95,12 @@ func (c *connCount) push(conn socket, limit int) {
 	c.conns = append(c.conns, conn)
 }
 
-// displace adds conn, and closes the oldest connection if there is no room.
-func (c *connCount) displace(conn socket, limit int) {
-	c.hasRoom(limit)
-	c.push(conn, limit)
-}
-
 func (c *connCount) remove(conn socket) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if i := slices.Index(c.conns, conn); i >= 0 {
 		c.conns = slices.Delete(c.conns, i, i+1)
 	}
-}
-
-// Bound returns a listener that keeps at most limit connections open. A new one
-// displaces the oldest, so idle callers cannot lock a probe out.
-func Bound(listener *net.TCPListener, limit int) net.Listener {
-	return &boundListener{TCPListener: listener, limit: limit}
-}
-
-type boundListener struct {
-	*net.TCPListener
-	limit int
-	open  connCount
-}
-
-func (l *boundListener) Accept() (net.Conn, error) {
-	conn, err := l.AcceptTCP()
-	if err != nil {
-		return nil, err
-	}
-	l.open.displace(conn, l.limit)
-	return conn, nil
 }
 
 // clientLimit has those that speak in frames leave an eighth of the room to the others, so

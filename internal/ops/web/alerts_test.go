@@ -39,7 +39,7 @@ func scrape(t *testing.T) string {
 	must(must(certs.OpenAuthority(ca)).Issue(own, certs.Identity{Role: certs.Node, Hosts: []string{"127.0.0.1"}}, expires))
 	s := New(slog.New(slog.DiscardHandler))
 	plain := s.http.Handler
-	s.StartTLS(must(net.Listen("tcp", "127.0.0.1:0")), must(certs.Load(own, certs.Node, "127.0.0.1")))
+	s.StartTLS(must(net.Listen("tcp", "127.0.0.1:0")), 8, must(certs.Load(own, certs.Node, "127.0.0.1")))
 	defer s.Close()
 	s.Serving(storeWithPeer{}, nil)
 	page := httptest.NewRecorder()

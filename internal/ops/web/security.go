@@ -8,12 +8,10 @@ import (
 	"net"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/ops/guard"
 )
@@ -35,48 +33,22 @@ func (s *Server) Guard(g *guard.Guard) {
 			http.Error(w, err.Error(), http.StatusForbidden)
 		}
 	})
-	s.http.ConnState = (&reviews{guard: g, stop: map[net.Conn]context.CancelFunc{}}).follow
+	s.guard = g
 }
 
 // StartTLS is Start with TLS. It also exports the certificates' expiry. The handshake lets in
 // callers with no certificate, for the probes, and leaves it to the guard to refuse them all else.
-func (s *Server) StartTLS(listener net.Listener, keyring *certs.Keyring) {
+func (s *Server) StartTLS(listener net.Listener, limit int, keyring *certs.Keyring) {
 	s.registry.MustRegister(keyringCollector{keyring})
-	s.Start(tls.NewListener(listener, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		return keyring.Serving(certs.Nobody).GetConfigForClient(hello)
+	open := newConnections(listener, limit)
+	if s.guard != nil {
+		go open.review(s.guard.CheckConnection)
+	}
+	s.serve(open, tls.NewListener(open, &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		config := keyring.Serving(certs.Nobody)
+		config.NextProtos = []string{"h2", "http/1.1"}
+		return config.GetConfigForClient(hello)
 	}}))
-}
-
-// reviews closes each TLS connection, idle or streaming, once its certificate would be refused.
-type reviews struct {
-	guard *guard.Guard
-
-	mu   sync.Mutex
-	stop map[net.Conn]context.CancelFunc
-}
-
-func (r *reviews) follow(conn net.Conn, state http.ConnState) {
-	secured, ok := conn.(*tls.Conn)
-	if !ok || state == http.StateActive || state == http.StateIdle {
-		return
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if state != http.StateNew {
-		r.stop[conn]()
-		delete(r.stop, conn)
-		return
-	}
-	ctx, stop := context.WithCancel(context.Background())
-	r.stop[conn] = stop
-	go func() {
-		for system.Pause(ctx, time.Second) {
-			if r.guard.CheckConnection(new(secured.ConnectionState())) != nil {
-				secured.NetConn().Close()
-				return
-			}
-		}
-	}()
 }
 
 // handshakeEvery is how often a failed handshake is worth a warning. Anybody can cause one.
