@@ -66,7 +66,7 @@ func findCredentials(client *http.Client) (*credentials.Credentials, error) {
 	failure := errors.New("there are no credentials for the bucket: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE. " +
 		"To use the role of an EC2 instance, set AWS_EC2_METADATA_DISABLED=false")
 	for _, source := range sources {
-		creds := credentials.New(source)
+		creds := credentials.New(ownClient{source, client})
 		found, err := creds.GetWithContext(&credentials.CredContext{Client: client})
 		if err == nil && found.AccessKeyID != "" && found.SecretAccessKey != "" {
 			return creds, nil
@@ -74,6 +74,19 @@ func findCredentials(client *http.Client) (*credentials.Credentials, error) {
 		failure = errors.Join(failure, unlessMissing(err))
 	}
 	return nil, failure
+}
+
+// ownClient has a source make its calls with the given client. The library would renew credentials with the bucket's,
+// which refuses every answer that is not S3's.
+type ownClient struct {
+	credentials.Provider
+	client *http.Client
+}
+
+func (p ownClient) RetrieveWithCredContext(given *credentials.CredContext) (credentials.Value, error) {
+	own := *given
+	own.Client = p.client
+	return p.Provider.RetrieveWithCredContext(&own)
 }
 
 // roleIsOffered reports whether the environment says where to ask for a role's credentials.
