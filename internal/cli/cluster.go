@@ -137,7 +137,7 @@ type probed struct {
 	conn *grpc.ClientConn
 	// cluster is empty for a node that has yet to take its place in one.
 	cluster string
-	// listed has the addresses of that cluster's nodes, if they were asked for.
+	// listed has the first page of the addresses of that cluster's nodes, if they were asked for.
 	listed  []string
 	serving bool
 	err     error
@@ -164,10 +164,11 @@ func (c *cluster) awaitNode(ctx context.Context, pool *rpc.Pool, addrs []string)
 // Addresses change hands, so nodes that are not of the given cluster count as failures.
 // If none is given, it hears the other addresses out, and fails if they disagree or if the cluster lacks most of them.
 func bestNode(ctx context.Context, pool *rpc.Pool, addrs []string, cluster string) probed {
+	asking := ctx
 	if cluster == "" && len(addrs) > 1 {
-		ctx = rpc.AskAddresses(ctx)
+		asking = rpc.AskAddresses(ctx, "")
 	}
-	best, members := hearOut(ctx, pool, addrs, cluster)
+	best, members := hearOut(asking, pool, addrs, cluster)
 	if best.err == nil && cluster == "" && len(members) > 0 {
 		if err := checkMajority(ctx, addrs, members); err != nil {
 			return probed{err: err}

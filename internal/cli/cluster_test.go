@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"strings"
 	"testing"
@@ -71,11 +72,16 @@ func TestACommandActsOnlyOnAClusterThatHasMostOfItsAddresses(t *testing.T) {
 			t.Errorf("beside a %s address that may be in another cluster, the choice was %+v", name, best)
 		}
 	}
+	var large []string // These come before the other addresses, and fill several pages.
+	for i := range 1000 {
+		large = append(large, fmt.Sprintf("10.0.%d.%d:7001", i/250, i%250))
+	}
 	const drained = "node 1 is draining\n"
 	runSteps(t,
 		step{args: drain(serveIn(t, "", "b"), serveIn(t, "b", "b")), out: drained},
 		step{args: drain(deadAddr, starting, serveIn(t, "b", "b", deadAddr, starting)), out: drained},
 		step{args: drain(deadAddr, serveIn(t, "b", "b", strings.Replace(deadAddr, "127.0.0.1", "localhost", 1))), out: drained},
+		step{args: drain(deadAddr, serveIn(t, "b", "b", append(large, deadAddr)...)), out: drained},
 		step{args: drain(":1", serveIn(t, "b", "b", deadAddr)), out: drained},
 		step{args: drain(deadAddr, serveIn(t, "b", "b"), serveIn(t, "b", "b")), out: drained},
 	)

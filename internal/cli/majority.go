@@ -8,6 +8,12 @@ import (
 	"net"
 	"slices"
 	"strings"
+
+	"google.golang.org/grpc"
+	health "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+
+	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
 
 var errNoMajority = errors.New("nothing there says which cluster is meant: correct --addr, or name only nodes that are running")
@@ -27,6 +33,10 @@ func checkMajority(ctx context.Context, addrs []string, members []probed) error 
 	if len(listed) == 0 || isMost(others) {
 		return nil
 	}
+	listed = append(listed, laterAddresses(ctx, members[0])...)
+	if others = slices.DeleteFunc(others, func(addr string) bool { return slices.Contains(listed, addr) }); isMost(others) {
+		return nil
+	}
 	slices.Sort(listed)
 	known := resolve(ctx, slices.Compact(listed))
 	others = slices.DeleteFunc(others, func(addr string) bool {
@@ -37,6 +47,18 @@ func checkMajority(ctx context.Context, addrs []string, members []probed) error 
 	}
 	return fmt.Errorf("%s is in cluster %s, which has no node at %s, and %w",
 		members[0].addr, members[0].cluster, strings.Join(others, " or "), errNoMajority)
+}
+
+// laterAddresses returns those that follow a member's first page, as far as it answers.
+func laterAddresses(ctx context.Context, member probed) (later []string) {
+	for page, after := member.listed, ""; len(page) > 0 && slices.Max(page) > after; later = append(later, page...) {
+		after = slices.Max(page)
+		var header metadata.MD
+		// A call that fails has no header.
+		_, _ = health.NewHealthClient(member.conn).Check(rpc.AskAddresses(ctx, after), &health.HealthCheckRequest{}, grpc.Header(&header))
+		page = rpc.NamedAddresses(header)
+	}
+	return later
 }
 
 // resolve returns every IP address and port that the addresses stand for, as far as that is known soon.

@@ -125,7 +125,7 @@ func namedWith(t *testing.T, n *testNode, addr string) (named []string) {
 	probe := healthpb.NewHealthClient(n.conn())
 	eventually(t, func() error {
 		var header metadata.MD
-		_, err := probe.Check(rpc.AskAddresses(t.Context()), &healthpb.HealthCheckRequest{}, grpc.Header(&header))
+		_, err := probe.Check(rpc.AskAddresses(t.Context(), ""), &healthpb.HealthCheckRequest{}, grpc.Header(&header))
 		named = rpc.NamedAddresses(header)
 		return errors.Join(err, mentionsAddress(named, addr))
 	})

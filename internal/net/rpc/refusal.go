@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -47,17 +48,29 @@ func NamedCluster(header metadata.MD) string { return strings.Join(header.Get(cl
 // addressesKey is the metadata in which a health check asks for the addresses of a cluster's nodes, and gets them.
 const addressesKey = "leasekeeper-addresses-bin"
 
-// AskAddresses makes a health check ask for the addresses that the cluster's nodes have, or last had.
-func AskAddresses(ctx context.Context) context.Context {
-	return metadata.AppendToOutgoingContext(ctx, addressesKey, "all")
+// addressPageBytes keeps a page, in base64, to half of the 8 kB that gRPC and many proxies allow for all headers.
+const addressPageBytes = 3000
+
+// AskAddresses makes a health check ask for a page of the addresses that the cluster's nodes have, or last had.
+// They come in sorted order, from the first that is above after.
+func AskAddresses(ctx context.Context, after string) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, addressesKey, ">"+after)
 }
 
-// NameAddresses puts them in the header of the answer to an incoming call, if it has asked. They take one field, since proxies allow few.
+// NameAddresses puts that page in the header of the answer to an incoming call, if it has asked. It takes one field, since proxies allow few.
 func NameAddresses(ctx context.Context, addrs func() []string) error {
-	if len(metadata.ValueFromIncomingContext(ctx, addressesKey)) == 0 {
+	asked := metadata.ValueFromIncomingContext(ctx, addressesKey)
+	if len(asked) == 0 {
 		return nil
 	}
-	return grpc.SetHeader(ctx, metadata.Pairs(addressesKey, strings.Join(addrs(), " ")))
+	_, after, _ := strings.Cut(asked[0], ">")
+	var page strings.Builder
+	for _, addr := range slices.Sorted(slices.Values(addrs())) {
+		if addr > after && page.Len() < addressPageBytes {
+			page.WriteString(addr + " ")
+		}
+	}
+	return grpc.SetHeader(ctx, metadata.Pairs(addressesKey, page.String()))
 }
 
 // NamedAddresses returns those in an answer's header. A node of release 0.3 names none.
