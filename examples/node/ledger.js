@@ -3,6 +3,7 @@
 // A paused node keeps its connections open, so gRPC sees nothing wrong and waits. But
 // every call of the ledger may be repeated. So a call that is slow also goes to the next
 // node, the first final answer counts, and later calls start at the node that gave it.
+// Copies have a budget, or they would keep a cluster slow after whatever slowed it has gone.
 'use strict';
 
 const path = require('node:path');
@@ -25,6 +26,8 @@ const passingErrors = new Set(['unavailable', 'overloaded', 'disk-full']);
 const reads = new Set(['Balance', 'List', 'Lookup', 'Statement', 'GetAccount', 'ListAccounts', 'Reconcile', 'TrialBalance', 'TornTransfers']);
 // At most this many copies of a call are in flight, so that a slow cluster is not swamped.
 const maxCopies = 3;
+// The budget for copies starts at its most. Each answer adds a tenth of a copy, and each second a few, with which to find a live node.
+const mostBudget = 100, budgetPerAnswer = 0.1, budgetPerSecond = 5;
 // No node reads a longer request.
 const maxRequestBytes = 64 * 1024 * 1024;
 
@@ -102,6 +105,12 @@ const requests = {
   TornTransfers: message({}),
 };
 
+// kindOf names the calls that should take about as long as this one. A transfer between regions takes several times longer than one within a region.
+function kindOf(method, request) {
+  const legs = request.legs ?? request.transfer?.legs ?? [request];
+  return `${method} ${[...new Set(legs.map((one) => one.merchant?.region))].sort()}`;
+}
+
 class Ledger {
   #nodes;
   #best = 0;
@@ -109,8 +118,14 @@ class Ledger {
   // A function for each open call, which ends it.
   #open = new Set();
   #closed = false;
+  #budget = mostBudget;
+  #budgetAt = performance.now();
+  // When each node last gave a final answer.
+  #answeredAt = [];
+  // The average time that each kind of call has taken.
+  #usualMs = new Map();
 
-  // List the nearest nodes first. hedgeMs should be above the time of a usual call. Nodes refuse a pingMs under 5,000.
+  // List the nearest nodes first. hedgeMs is the least wait before a copy. Nodes refuse a pingMs under 5,000.
   constructor(addresses, { credentials = grpc.credentials.createInsecure(), hedgeMs = 250, timeoutMs = 15000, pingMs = 10000 } = {}) {
     this.#options = { hedgeMs, timeoutMs };
     this.#nodes = addresses.map((address) => new Service(address, credentials, {
@@ -140,11 +155,13 @@ class Ledger {
     const size = Service.service[method].requestSerialize(request).length;
     if (size > maxRequestBytes) refuse(`the size of ${method}`, size, `at most ${maxRequestBytes} bytes`);
     if (this.#closed) throw new LedgerError('outcome-unknown', { details: 'the client is closed' });
-    const { hedgeMs, timeoutMs } = { ...this.#options, ...options };
-    const deadline = Date.now() + timeoutMs;
+    const { hedgeMs: leastMs, timeoutMs } = { ...this.#options, ...options };
+    const similar = kindOf(method, request);
+    const hedgeMs = Math.min(Math.max(2 * (this.#usualMs.get(similar) ?? 0), leastMs), 4 * leastMs);
+    const deadline = Date.now() + timeoutMs, began = performance.now();
     return new Promise((resolve, reject) => {
       const copies = new Map();
-      let next = this.#best, failures = 0, dropped = 0, done = false, lastError, timer;
+      let next = this.#best, failures = 0, dropped = 0, sent = 0, overloaded = false, done = false, lastError, timer;
       // refusal is set once a copy has had one. stray means that a copy which we no longer wait for may still apply.
       let refusal, stray = false;
       const finish = (settle, value) => {
@@ -163,10 +180,19 @@ class Ledger {
         timer = setTimeout(send, ms);
       };
       const send = () => {
-        const index = next++ % this.#nodes.length;
         // If every node has been too slow, so will the next copies be, unless they get longer.
         sendIn(hedgeMs * 2 ** Math.floor(dropped / this.#nodes.length));
+        // It is no extra load to move a call from silent nodes to one that answers, so that needs no budget.
+        const answers = (node) => this.#answeredAt[node] > Math.max(began, performance.now() - leastMs);
+        const moves = copies.size > 0 && ![...copies.keys()].some(answers) && answers(this.#best);
+        if (moves) next = this.#best;
+        const index = next++ % this.#nodes.length;
         if (copies.has(index)) return;
+        if (!moves && (copies.size > 0 || overloaded) && !this.#spend()) {
+          next--;
+          return;
+        }
+        const isFirst = sent++ === 0;
         if (copies.size === maxCopies) {
           // The oldest gives way, or three silent nodes would hide all the others.
           const [[oldest, copy]] = copies;
@@ -180,17 +206,19 @@ class Ledger {
           copies.delete(index);
           const kind = error?.metadata?.get('leasekeeper-error')[0];
           if (!error || finalErrors.has(kind) || (refusals.has(kind) && reads.has(method))) {
-            this.#best = index;
+            this.#noteAnswer(index);
+            if (isFirst && !error) this.#noteTime(similar, performance.now() - began);
             if (error) finish(reject, new LedgerError(kind, error));
             else finish(resolve, response);
             return;
           }
           if (refusals.has(kind)) {
-            this.#best = index;
+            this.#noteAnswer(index);
             refusal = new LedgerError(kind, error);
             clearTimeout(timer);
           } else {
             lastError = error;
+            overloaded = kind === 'overloaded';
             stray ||= !passingErrors.has(kind);
           }
           if (!refusal) sendIn(Math.random() * Math.min(1000, 20 * 2 ** failures++));
@@ -201,6 +229,27 @@ class Ledger {
       };
       send();
     });
+  }
+
+  #noteAnswer(node) {
+    this.#best = node;
+    this.#answeredAt[node] = performance.now();
+    this.#budget += budgetPerAnswer;
+  }
+
+  #noteTime(kind, ms) {
+    const usual = this.#usualMs.get(kind) ?? ms;
+    this.#usualMs.set(kind, usual + (ms - usual) / 8);
+  }
+
+  // spend reports whether the budget had room for a copy.
+  #spend() {
+    const now = performance.now();
+    this.#budget = Math.min(this.#budget + budgetPerSecond * (now - this.#budgetAt) / 1000, mostBudget);
+    this.#budgetAt = now;
+    if (this.#budget < 1) return false;
+    this.#budget--;
+    return true;
   }
 
   // close ends the open calls with 'outcome-unknown'.

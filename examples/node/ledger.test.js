@@ -74,6 +74,32 @@ for (const [method, request, slow, quick, want, slowMs = 600] of [
   });
 }
 
+// counting returns a client of nodes whose transfers take the given times, and the number of copies that they have had.
+async function counting(t, msAt, options) {
+  const had = { copies: 0 };
+  const more = (node) => ({ Transfer: (call, reply) => { had.copies++; answering(msAt(node))(call, reply); } });
+  return [await connect(t, 0, { more, options }), had];
+}
+
+test('calls that are slow at every node are not multiplied', async (t) => {
+  const [books, had] = await counting(t, () => 1500, { hedgeMs: 200 });
+  await Promise.all(Array.from({ length: 400 }, () => books.transfer(payment)));
+  assert.ok(had.copies < 2 * 400, `400 transfers became ${had.copies}`);
+});
+
+test('more calls than the budget covers all leave a silent node', async (t) => {
+  const [books] = await counting(t, (node) => (node === 0 ? 60000 : 0), { hedgeMs: 200, timeoutMs: 10000 });
+  await Promise.all(Array.from({ length: 400 }, () => books.transfer(payment)));
+});
+
+test('a kind of transfer that is always slower than the hedge is sent once', async (t) => {
+  const [books, had] = await counting(t, () => 300, { hedgeMs: 250 });
+  await books.transfer(payment);
+  had.copies = 0;
+  for (let i = 0; i < 4; i++) await books.transfer(payment);
+  assert.ok(had.copies < 2 * 4, `4 transfers became ${had.copies}`);
+});
+
 test('a connection that has gone silent is replaced', async (t) => {
   let era = 0;
   const via = async (port) => {

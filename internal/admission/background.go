@@ -29,6 +29,14 @@ func (c *Controller) Busy() bool {
 	return c.gate.shutFor(now) > 0 || c.gate.heldWithin(busyFor, now) || c.backlog.Strain() >= health.Strained
 }
 
+// Short reports whether the node is short of CPU, or is holding requests back.
+func (c *Controller) Short() bool {
+	c.mu.Lock()
+	short := c.gate.shortOfCPU
+	c.mu.Unlock()
+	return short || c.Busy()
+}
+
 // Share returns how much background work to do now, of the usual amount.
 func (c *Controller) Share(usual int) int {
 	if c.Busy() {
@@ -41,10 +49,7 @@ func (c *Controller) Share(usual int) int {
 // move cannot pause once it has begun, and most of its cost comes later and on other nodes.
 // So jobs give way as soon as the node is short of CPU, before any request is held back.
 func (c *Controller) Places(usual int) int {
-	c.mu.Lock()
-	short := c.gate.shortOfCPU
-	c.mu.Unlock()
-	if short || c.Busy() {
+	if c.Short() {
 		return (usual + backgroundShare - 1) / backgroundShare
 	}
 	return usual

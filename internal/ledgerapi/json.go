@@ -29,6 +29,8 @@ import (
 const (
 	// maxJSONBytes has room for the largest entry in base64, or for 10,000 usual postings.
 	maxJSONBytes = 4 << 20
+	// usualJSONBytes has room for most requests.
+	usualJSONBytes = 4 << 10
 	// objectBytes is more than any one of the service's messages takes once it is decoded, without its text.
 	objectBytes = 256
 	// slowBody is how long a caller may take to send a request or to read a response. Until then it holds memory.
@@ -131,18 +133,23 @@ func (c *jsonCall) SetTrailer(trailer metadata.MD) error {
 func (c *jsonCall) admit(ctx context.Context, r *http.Request) error {
 	_ = c.connection.SetReadDeadline(time.Now().Add(slowBody)) // It fails only once the caller has gone.
 	size := r.ContentLength
-	if size < 0 {
-		size = maxJSONBytes
-	}
-	if size <= maxJSONBytes && !c.memory.Claim(int(size)) {
+	if size > 0 && size <= maxJSONBytes && !c.memory.Claim(int(size)) {
 		return Overloaded(ctx, admission.NoRoomToArrive)
 	}
-	if r.ContentLength < 0 {
-		body, err := io.ReadAll(io.LimitReader(r.Body, maxJSONBytes+1))
-		if err != nil {
-			return named(ctx, fmt.Errorf("%w: reading the request: %w", client.ErrUnavailable, err))
+	if size < 0 {
+		// Many clients of HTTP/2 give no size, so room is claimed as the request comes.
+		var body bytes.Buffer
+		for more, ended := int64(usualJSONBytes), false; !ended && size <= maxJSONBytes; more = min(size, maxJSONBytes+1-size) {
+			if !c.memory.Claim(int(more)) {
+				return Overloaded(ctx, admission.NoRoomToArrive)
+			}
+			n, err := body.ReadFrom(io.LimitReader(r.Body, more))
+			if err != nil {
+				return named(ctx, fmt.Errorf("%w: reading the request: %w", client.ErrUnavailable, err))
+			}
+			size, ended = int64(body.Len()), n < more
 		}
-		r.Body, size = io.NopCloser(bytes.NewReader(body)), int64(len(body))
+		r.Body = io.NopCloser(&body)
 	}
 	if size > maxJSONBytes {
 		return named(ctx, fmt.Errorf("%w: the request has at least %d bytes, and the limit for JSON is %d", ledger.ErrInvalid, size, maxJSONBytes))

@@ -31,7 +31,11 @@ type Service struct {
 	api.UnimplementedLedgerServer
 	// Version, if it is set before the first call, refuses what another node could answer wrongly.
 	Version *version.Gate
-	follow  client.FollowFunc
+	// Short, if it is set before the first call, reports whether the node is short of CPU.
+	Short               func() bool
+	follow              client.FollowFunc
+	turns               *turns
+	transfers, captures copies
 	// surveys counts those under way.
 	surveys atomic.Int64
 	cluster string
@@ -41,6 +45,7 @@ type Service struct {
 // New returns the service of a node in the given cluster. do and follow are its KV and Feed services for users.
 func New(cluster string, do client.DoFunc, follow client.FollowFunc) *Service {
 	s := &Service{cluster: cluster, follow: follow}
+	s.turns = newTurns(func() bool { return s.Short != nil && s.Short() })
 	s.books = ledger.NewInCluster(ownStore{follow.Through(do).(*client.Client), s}, cluster)
 	return s
 }
@@ -73,6 +78,10 @@ func run[Response any](ctx context.Context, s *Service, call func() (*Response, 
 		// Its own status has the code of a decline.
 		return nil, named(ctx, fmt.Errorf("%w: %w", client.ErrUnavailable, err))
 	}
+	if err := s.turns.begin(ctx); err != nil {
+		return nil, named(ctx, err)
+	}
+	defer s.turns.end(ctx)
 	resp, err := call()
 	if err != nil {
 		return nil, named(ctx, err)

@@ -59,6 +59,8 @@ type Driver struct {
 	mu sync.Mutex
 	// adopted has the transactions that Finish is working on.
 	adopted map[identity]struct{}
+	// running has the transactions whose callers have yet to be answered.
+	running map[copyKey][]func(*api.Response)
 	// forgets has a step for each group with records to forget, and forgetting finds it.
 	forgets    []*api.Step
 	forgetting map[string]*api.Step
@@ -81,22 +83,19 @@ type identity struct {
 // New returns a driver, whose Flush the caller must call a few times a second.
 func New(cfg Config) *Driver {
 	return &Driver{
-		cfg: cfg, adopted: map[identity]struct{}{}, forgetting: map[string]*api.Step{}, intake: intake{},
+		cfg: cfg, running: map[copyKey][]func(*api.Response){}, adopted: map[identity]struct{}{}, forgetting: map[string]*api.Step{}, intake: intake{},
 		outages: outages{probing: map[string]bool{}, stuck: map[identity][][]byte{}},
 	}
 }
 
 // Run runs a request whose batch is a transaction. It calls done once, perhaps before it returns.
+// A copy of a request that is still running gets that one's answer.
 func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 	if refusal := d.check(req); refusal != nil {
 		done(&api.Response{Error: refusal})
 		return
 	}
 	given, now := batch.TransactionOf(req.Batch), d.cfg.Now()
-	if refusal := d.admit(given, now); refusal != nil {
-		done(&api.Response{Error: refusal})
-		return
-	}
 	// Steps may still be in flight when the caller has its answer, so they get a copy of the parts.
 	var t api.Transaction
 	content, err := (&api.Transaction{Parts: given.Parts}).MarshalVT()
@@ -104,8 +103,16 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 		panic(fmt.Sprintf("transaction %v cannot be copied", txn.IDOf(req.Id)))
 	}
 	groups, _ := batch.Groups(&t) // It has passed the check.
-	r := d.newRun(identity{txn.IDOf(req.Id), xxhash.Sum64(content)}, groups, d.expectedEpochs(groups))
-	r.caller, r.answer = &api.Request{Caller: req.Caller, After: req.After, RecoveryEpoch: req.RecoveryEpoch, ProvedEpoch: req.ProvedEpoch}, done
+	who := identity{txn.IDOf(req.Id), xxhash.Sum64(content)}
+	if d.join(who, req, done) {
+		return
+	}
+	if refusal := d.admit(given, now); refusal != nil {
+		done(&api.Response{Error: refusal})
+		return
+	}
+	r := d.newRun(who, groups, d.expectedEpochs(groups))
+	r.caller, r.answer = &api.Request{Caller: req.Caller, After: req.After, RecoveryEpoch: req.RecoveryEpoch, ProvedEpoch: req.ProvedEpoch}, d.expectCopies(who, req, done)
 	if batch.OnlyReads(&t) {
 		// No feed or backup has it, so it need follow nothing. Its votes would spread a reader's timestamp to others' writes.
 		r.caller.After = 0

@@ -90,6 +90,22 @@ func TestALastPartThatWaitsIsTriedOnlyWhileTheOthersHoldTheirLocks(t *testing.T)
 	}
 }
 
+func TestACopyJoinsTheRunningTransaction(t *testing.T) {
+	s := begin(t, false, 0)
+	s.expectSent("PREPARE a PREPARE b")
+	var ofCopy *api.Response
+	s.Driver.Run(s.request, func(resp *api.Response) { ofCopy = resp })
+	s.expectSent("")
+	s.pending["PREPARE a"](yes())
+	s.pending["PREPARE b"](declined())
+	if ofCopy == s.outcome || ofCopy.GetError().GetCode() != api.Code_CODE_OUT_OF_BOUNDS || len(s.intake)+len(s.running) > 0 {
+		t.Errorf("the copy got %v, and the original %v", ofCopy, s.outcome)
+	}
+	s.sent = nil
+	s.submit()
+	s.expectSent("PREPARE a PREPARE b")
+}
+
 func TestADeclineHasTheTimestampOfWhatItSaw(t *testing.T) {
 	s := begin(t, false, 0)
 	s.pending["PREPARE a"](yes())

@@ -1,6 +1,7 @@
 package transact
 
 import (
+	"crypto/rand"
 	"testing"
 	"time"
 
@@ -27,7 +28,7 @@ func TestATransactionForABusyGroupIsRefusedBeforeAnyStep(t *testing.T) {
 		before, refused := len(unanswered), false
 		for i := 0; !refused && i <= maxAwaited; i++ {
 			d.Run(&api.Request{
-				Id:    &api.RequestID{UnixMilli: now.UnixMilli(), Nonce: make([]byte, batch.NonceBytes)},
+				Id:    &api.RequestID{UnixMilli: now.UnixMilli(), Nonce: []byte(rand.Text()[:batch.NonceBytes])},
 				Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Transaction{Transaction: &parts}}}},
 			}, func(resp *api.Response) { refused = resp.Error.GetCode() == api.Code_CODE_OVERLOADED })
 		}
