@@ -85,6 +85,7 @@ type Log struct {
 	// of the last write, which a new spare must have room to overrun by.
 	sparesAsked segmentID
 	lastSectors int
+	expiry      expiry
 }
 
 // segment accounts for one file.

@@ -41,6 +41,8 @@ type Sweep struct {
 	sectors         int
 	// frugal means that it keeps no spares, and removes those that there are.
 	frugal bool
+	// fences means that the files which the log has are not to be used again.
+	fences bool
 }
 
 // StartSweep follows each finished write. It returns nil if there is nothing to do.
@@ -53,14 +55,14 @@ func (l *Log) StartSweep(diskFull bool) *Sweep {
 		needed = active.id + min(active.id, minSpares)
 	}
 	lacks, surplus := needed > max(l.sparesAsked, f.lastNamed()), diskFull && f.lastNamed() > active.id
-	if l.sparesAsked = needed; len(l.dropped) == 0 && !lacks && !surplus {
+	if l.sparesAsked = needed; len(l.dropped) == 0 && !lacks && !surplus && !l.expiry.fenceWanted {
 		return nil
 	}
 	s := &Sweep{
 		files: f, dropped: l.dropped, active: active.id, needed: needed, allowed: needed + segmentID(cmp.Or(l.opts.Spares, defaultSpares)),
-		sectors: f.roomAfter(max(f.segmentSectors-1, 1), l.lastSectors), frugal: diskFull,
+		sectors: f.roomAfter(max(f.segmentSectors-1, 1), l.lastSectors), frugal: diskFull, fences: l.expiry.fenceWanted,
 	}
-	l.dropped = nil
+	l.dropped, l.expiry.fenceWanted = nil, false
 	return s
 }
 
@@ -75,6 +77,9 @@ func (s *Sweep) Run() error {
 
 func (s *Sweep) run() error {
 	f := s.files
+	if s.fences {
+		f.setFence()
+	}
 	if s.frugal {
 		if err := f.removeSpares(); err != nil {
 			return err
@@ -113,7 +118,7 @@ func (s *Sweep) recycle() (useless []segmentID, err error) {
 		return nil, f.namingErr
 	}
 	for _, id := range s.dropped {
-		if s.frugal || id <= f.framedThrough || last >= s.allowed {
+		if s.frugal || id <= max(f.framedThrough, segmentID(f.fence.Load())) || last >= s.allowed {
 			useless = append(useless, id)
 			continue
 		}

@@ -45,6 +45,8 @@ const (
 	// maxShrink is how much smaller one checkpoint leaves the log than the last did.
 	// Syncs share the disk with the deletions, which took 0.8 s for 1 GiB on ext4.
 	maxShrink = 96 << 20
+	// An entry expires within three of the log's steps, which leaves a fourth for the checkpoint.
+	agingSteps = 4
 )
 
 // Scheduler starts checkpoints, which flush the engine, since it has no log of its own, and then truncate
@@ -66,6 +68,8 @@ type Scheduler struct {
 	extendedUntil clock.Mono
 	// left is the size of the log after the last one.
 	left int64
+	// agedAt is when the log last took a step towards expiry.
+	agedAt clock.Mono
 }
 
 // New takes the parts of the store that it is built on.
@@ -86,11 +90,20 @@ func (s *Scheduler) keep() loop.LogSize {
 	if now < s.extendedUntil && !s.peers.Self.DiskFull {
 		return s.loop.Retention.Extended
 	}
-	return s.loop.Retention.Usual
+	keep := s.loop.Retention.Usual
+	if expired := s.loop.Log.Expired(); expired > 0 {
+		bytes, _ := s.loop.Log.Size()
+		keep.Bytes = min(keep.Bytes, bytes-expired)
+	}
+	return keep
 }
 
 // StartIfDue runs on each tick.
 func (s *Scheduler) StartIfDue() {
+	if now := s.loop.Now.Mono; now.Sub(s.agedAt) >= max(s.loop.Retention.Age/agingSteps, TidyEvery) {
+		s.agedAt = now
+		s.loop.Log.Age()
+	}
 	keep, growth := s.keep(), s.loop.Retention.Growth
 	if s.peers.Self.DiskFull {
 		// A log that has stopped growing would otherwise keep the space that the node needs to take writes again.
@@ -99,7 +112,8 @@ func (s *Scheduler) StartIfDue() {
 	bytes, entries := s.loop.Log.Size()
 	s.least = loop.LogSize{Bytes: min(s.least.Bytes, bytes), Entries: min(s.least.Entries, entries)}
 	grown := bytes-s.least.Bytes > growth.Bytes || entries-s.least.Entries > growth.Entries
-	untidy := s.Wanted || s.lifecycle.AnyGarbage() || bytes-keep.Bytes > growth.Bytes || entries-keep.Entries > growth.Entries
+	expired := bytes > keep.Bytes && s.loop.Log.Expired() > 0
+	untidy := s.Wanted || expired || s.lifecycle.AnyGarbage() || bytes-keep.Bytes > growth.Bytes || entries-keep.Entries > growth.Entries
 	if s.running || !grown && (!untidy || s.loop.Now.Mono.Sub(s.LastAt) < TidyEvery) {
 		return
 	}

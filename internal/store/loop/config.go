@@ -3,6 +3,7 @@ package loop
 import (
 	"errors"
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -71,7 +72,7 @@ type Config struct {
 	Scheduler admission.Scheduler
 	// RequestMemory is the budget for requests and responses, or zero for the largest.
 	RequestMemory int64
-	// Retention is zero for the defaults. Extended.Bytes may be given alone.
+	// Retention is zero for the defaults. Extended.Bytes and Age may be given alone.
 	Retention Retention
 	// Copied means that the directory may be an old copy, so the node takes no part
 	// until every peer has shown it to be current.
@@ -93,7 +94,9 @@ type Retention struct {
 	Usual, Extended LogSize
 	// Growth is how much the log grows between checkpoints, and so about how much a
 	// restart has to apply again.
-	Growth  LogSize
+	Growth LogSize
+	// Age is how long an entry stays on the disk, unless Extended applies. Zero is as long as the history's default.
+	Age     time.Duration
 	Segment raftlog.Options
 }
 
