@@ -78,7 +78,7 @@ func (c *site) boot(n *node, fs vfs.FS) {
 		job()
 	}
 	c.must(n.Stop())
-	engine, err := state.Open(state.Options{FS: fs, Dir: "state", CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
+	engine, err := state.Open(state.Options{FS: fs, Dir: "state", CacheBytes: 1 << 20, MemTableBytes: 1 << 20, SpareBytes: spareOn(fs)})
 	c.must(err)
 	cfg.FS, cfg.Engine, cfg.Process = fs, engine, cfg.Process+1
 	clear(n.jobs[:])

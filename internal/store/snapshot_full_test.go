@@ -4,6 +4,8 @@ import (
 	"crypto/rand"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // A change of leader makes a snapshot urgent too, so only a range that is short of replicas is believed at once.
@@ -24,9 +26,19 @@ func TestAFullDiskTakesAnUrgentSnapshotOnlyOfARangeThatIsShortOfReplicas(t *test
 	}
 }
 
+// noRoomFS reports no free space, though its writes succeed.
+type noRoomFS struct{ vfs.FS }
+
+func (noRoomFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 40}, nil
+}
+
 func TestAFullDiskTakesASnapshotThatStaysUrgent(t *testing.T) {
 	c, holder := newSite(t, voters(5)...)
 	full := c.other(holder)
+	holder.put(1, "a", []byte("a snapshot with no key would need no room"))
+	c.advance(time.Second)
+	c.boot(full, noRoomFS{c.image(full)})
 	full.Peers.SetDiskFull(true)
 	c.advance(time.Second)
 	later := holder.Replicas.Get(theRange).State
@@ -78,4 +90,12 @@ func TestAFullDiskTakesASnapshotThatFreesSpace(t *testing.T) {
 			}
 		})
 	}
+}
+
+// spareOn is zero for other file systems, which cannot tell their free space.
+func spareOn(fs vfs.FS) uint64 {
+	if _, low := fs.(noRoomFS); low {
+		return 512 << 20
+	}
+	return 0
 }

@@ -13,6 +13,8 @@ const maxSmallSnapshot = 1 << 20
 // happens, Discard last. One goroutine uses it at a time.
 type Incoming struct {
 	Header
+	// Vital, which is set before Stage, means that the range has no majority without it.
+	Vital bool
 
 	engine *Engine
 	chunks chunkReader

@@ -19,12 +19,27 @@ func (in *Incoming) admit(bytes int) error {
 	e := in.engine
 	others := e.intake.staged.Load() - in.admitted + e.intake.installed.Load()
 	// A node whose log finds no room exits, so even a lone snapshot leaves that much.
-	if err := e.checkRoom(e.spare + min(uint64(others), e.spare)); err != nil {
+	room := e.spare + min(uint64(others), e.spare)
+	if in.Vital {
+		room = vitalRoom(others+in.admitted+int64(bytes), e.spare)
+	}
+	if err := e.checkRoom(room); err != nil {
 		return err
 	}
 	in.admitted += int64(bytes)
 	e.intake.staged.Add(int64(bytes))
 	return nil
+}
+
+// vitalRoom returns the room that snapshots which a majority needs must leave, once so many bytes have been taken.
+// A range with no lease cannot even delete, so they may use what compactions leave. But the node's other ranges
+// need it to stay up, so they take only half of that room, unless a quarter of spare is left for the log.
+// The first bytes need none: they are no more than one entry, which the log takes without asking.
+func vitalRoom(taken int64, spare uint64) uint64 {
+	if taken <= maxSmallSnapshot {
+		return 0
+	}
+	return min(uint64(taken), spare/4)
 }
 
 func (in *Incoming) noteInstalled() {

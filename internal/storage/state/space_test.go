@@ -165,3 +165,41 @@ func TestASnapshotLeavesRoomToCompact(t *testing.T) {
 	other.Discard()
 	want("once the replaced copies are freed", spare, nil)
 }
+
+func TestAVitalSnapshotUsesTheRoomThatCompactionsLeave(t *testing.T) {
+	const spare = 16 * large
+	for name, c := range map[string]struct {
+		size, count int
+		free        uint64
+		want        error
+	}{
+		"a small one, with no room":        {small, 1, 0, nil},
+		"many small ones, with no room":    {maxSmallSnapshot / 2, 3, 0, syscall.ENOSPC},
+		"a large one that leaves as much":  {large, 1, 2 * large, nil},
+		"a large one that leaves less":     {large, 1, large / 2, syscall.ENOSPC},
+		"many that leave the log its room": {large, 6, spare / 4, nil},
+		"many that do not":                 {large, 6, spare/4 - 1, syscall.ENOSPC},
+	} {
+		t.Run(name, func(t *testing.T) {
+			from := newNode(t)
+			st := from.create(1, "", "")
+			from.fill(st, "k", c.size)
+			fs := &gaugedFS{FS: vfs.NewMem()}
+			fs.free.Store(c.free)
+			to := open(t, Options{FS: fs, Dir: "state", SpareBytes: spare})
+			var err error
+			for i := 0; i < c.count && err == nil; i++ {
+				in, failure := to.Receive(bytes.NewReader(from.snapshot(st)))
+				must(t, failure)
+				in.Vital = true
+				if err = in.Stage(); err == nil {
+					err = in.Install()
+				}
+				in.Discard()
+			}
+			if !errors.Is(err, c.want) {
+				t.Errorf("got %v, want %v", err, c.want)
+			}
+		})
+	}
+}

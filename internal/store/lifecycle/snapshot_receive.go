@@ -180,7 +180,7 @@ func (in *Incoming) stage() {
 	s, err := in.service, in.check()
 	switch {
 	case err != nil, in.State.Desc.System():
-	case s.peers.Self.DiskFull && !in.shrinks() && !in.revives():
+	case s.peers.Self.DiskFull && !in.revives() && !in.shrinks():
 		err = errors.New("the disk is nearly full")
 	case len(s.incoming) > maxSnapshotsIn:
 		err = fmt.Errorf("the node is already receiving %d snapshots", maxSnapshotsIn)
@@ -210,7 +210,11 @@ func (in *Incoming) revives() bool {
 	s, desc := in.service, in.State.Desc
 	member, _ := desc.On(s.loop.Node)
 	urgent := in.Urgent && member.Votes()
-	return urgent && len(desc.Replicas) < placement.Replicas || s.pleas.lasts(desc.ID, urgent, s.loop.Now.Mono)
+	if urgent && len(desc.Replicas) < placement.Replicas {
+		return true // It is not vital, since a rebuild copies many ranges, and gets through them only if compactions keep their room.
+	}
+	in.Vital = s.pleas.lasts(desc.ID, urgent, s.loop.Now.Mono)
+	return in.Vital
 }
 
 // StartInstall replaces the keys with what has been staged, if that is still allowed, and then calls Finish.
