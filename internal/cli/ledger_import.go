@@ -39,27 +39,29 @@ account, id and amount, and may have time, data and currency. Commas, semicolons
 tabs may separate them. A time starts with its year, and is in UTC unless it gives a
 zone. No two rows of one account may have the same ID.
 
+Any other column refuses the file, since it may mark a row as a debit or as failed.
+If it changes nothing about what is to be posted, name it with --ignore-column.
+
 Nothing is posted unless every row can be read, and every account is open and has its
 rows' currency. Each account's rows are then posted in order. If the command stops,
 run it again: no row is posted twice. A row whose ID already belongs to another post,
 or that would overflow the balance, is named and left out, and the command then fails.
 
 A statement's legs are never posted. Repeat their transfers and captures first.`,
-		Example: "  leasekeeper ledger import sales.csv",
-		Args:    arguments(1, 1),
+		Example: `  leasekeeper ledger import sales.csv
+  leasekeeper ledger import export.csv --ignore-column note --ignore-column 'card type'`,
+		Args: arguments(1, 1),
 	}
+	ignored := cmd.Flags().StringArray("ignore-column", nil, "leave out the column with this `NAME`; it may be repeated")
 	cluster := addLedgerFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		text, err := readInput(cmd, args[0], maxImportBytes)
 		if err != nil {
 			return err
 		}
-		file, err := sheet.Read(text)
+		file, err := sheet.Read(text, *ignored...)
 		if err != nil {
 			return exitError{fmt.Errorf("%w\nNothing was posted", err), exitUsage}
-		}
-		if len(file.Ignored) > 0 {
-			cmd.PrintErrf("Ignoring the columns %.40q.\n", file.Ignored)
 		}
 		return cluster.withLedger(func(books api.LedgerClient) error {
 			run := &importRun{books: books, accounts: file.Accounts, result: importResult{Refused: []refusedRow{}}}

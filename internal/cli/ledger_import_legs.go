@@ -33,8 +33,7 @@ func (r *importRun) checkLegs(ctx context.Context) error {
 			leg := legs[i]
 			posted, err := r.hasLeg(running, leg)
 			if !posted {
-				mistakes[i] = exitError{fmt.Errorf("line %d: %q is a leg of a %s that %s does not have: repeat it with 'ledger %[3]s' first. "+
-					"If the file is not from a statement, rename its columns kind and transfer", leg.Line, leg.ID, leg.Kind, leg.Merchant.Name()), exitUsage}
+				mistakes[i] = exitError{fmt.Errorf("line %d: %q is a leg of a %s that %s does not have: repeat it with 'ledger %[3]s' first", leg.Line, leg.ID, leg.Kind, leg.Merchant.Name()), exitUsage}
 			}
 			return err
 		})

@@ -63,3 +63,14 @@ func TestAnImportChecksItsRightsFirst(t *testing.T) {
 	})
 	runSteps(t, step{args: "ledger import - --json", stdin: "account,id,amount\neast/1,a,5\n", code: exitFailed, err: `{"error":"denied","message":"line 2: no right\nNothing was posted`})
 }
+
+func TestAnImportIgnoresOnlyTheColumnsThatItIsToldTo(t *testing.T) {
+	serveLedger(t)
+	outputOf(t, "ledger open east/1 --currency EUR")
+	const file = "account,id,amount,side,\"note, short\"\neast/1,a,1250,credit,tea\n"
+	runSteps(t,
+		step{args: "ledger import -", stdin: file, code: exitUsage, err: `the columns ["side" "note, short"] are unknown`},
+		step{args: "ledger|import|-|--ignore-column|note, short", stdin: file, code: exitUsage, err: `the columns ["side"] are unknown`},
+		step{args: "ledger|import|-|--ignore-column|note, short|--ignore-column|Side", stdin: file, out: "1 row posted, 0 posted earlier, 0 refused\n"},
+	)
+}

@@ -16,13 +16,11 @@ type Account struct {
 	FirstLine int
 	// packed takes about as much room as the rows' text. A short row's Row takes seven times as much.
 	packed []byte
-	// kinds is that of the whole file.
-	kinds *kindColumn
 }
 
-func (a *Account) add(row Row, sign kindSign) {
+func (a *Account) add(row Row) {
 	// No valid time is before 1970, so -1 can stand for none.
-	for _, n := range [...]int64{int64(row.Line), row.Amount, max(row.Time.UnixMilli(), -1), int64(sign)} {
+	for _, n := range [...]int64{int64(row.Line), row.Amount, max(row.Time.UnixMilli(), -1), int64(slices.Index(kinds, row.Kind))} {
 		a.packed = binary.AppendVarint(a.packed, n)
 	}
 	for _, text := range [...]string{row.ID, row.Currency, string(row.Data)} {
@@ -50,7 +48,7 @@ func (a *Account) Rows() iter.Seq[Row] {
 			if unixMilli := number(); unixMilli >= 0 {
 				row.Time = time.UnixMilli(unixMilli).UTC()
 			}
-			row.Kind = a.kinds.kindOf(kindSign(number()))
+			row.Kind = kinds[number()]
 			row.ID, row.Currency, row.Data = string(text()), string(text()), text()
 			if !yield(row) {
 				return

@@ -11,7 +11,7 @@ func TestACurrencyMayBeGivenByItsNumber(t *testing.T) {
 }
 
 func TestEveryCurrencyColumnCounts(t *testing.T) {
-	for _, names := range []string{"Currency (ISO),Currency Code", "currency,ccy"} {
+	for _, names := range []string{"CCY,Currency Code", "currency,ccy"} {
 		start := "account,id,amount," + names + "\neast/1,a,5,"
 		for _, cells := range []string{",USD", "USD,", "USD,usd", "USD,840"} {
 			if got, err := readRows([]byte(start + cells)); err != nil || got.Rows[0].Currency != "USD" {

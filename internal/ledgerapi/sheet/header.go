@@ -14,22 +14,11 @@ const separators = ",;\t"
 
 var (
 	requiredColumns = []string{"account", "id", "amount"}
-	optionalColumns = []string{"time", "data", "currency"}
+	optionalColumns = []string{"time", "data"}
+	currencyColumns = []string{"currency", "currency code", "ccy"}
+	// A statement also has these. The first two tell its legs from its posts, and the others follow from its rows.
+	kindColumns, derivedColumns = []string{"kind", "transfer"}, []string{"seq", "date", "balance"}
 )
-
-var currencyColumn = regexp.MustCompile(`^(?:currency|currency(?:\PL*(?:iso|code))+\PL*|iso\PL?currency(?:\PL?code)?|ccy)$`)
-
-// qualifiedCurrencyColumn counts only in a file with no currencyColumn. Beside one, it may be the currency that a card was charged in abroad.
-var qualifiedCurrencyColumn = regexp.MustCompile(`^(?:transaction|txn|entry|amount)\PL?(?:currency|ccy)(?:\PL?code)?$`)
-
-// typeColumn leaves out "card type", whose debit is a kind of card.
-var typeColumn = regexp.MustCompile(`^(?:(?:transaction|txn|entry)\PL?)?type$`)
-
-// debitType matches that column's words for a debit.
-var debitType = regexp.MustCompile(`^(?i:d|dr|db|dbt|dbit|debit|withdrawal)$`)
-
-// signColumn matches banks' names for a column that gives the sign of amounts which have none.
-var signColumn = regexp.MustCompile(`^(?:(?:debit|credit|dr|cr|d|c|cdt|dbt)(?:\PL|or)*){2}(?:ind|indicator|flag)?$|^(?:sign|direction)$`)
 
 var quotedName = regexp.MustCompile(`"[^"]*"`)
 
@@ -48,12 +37,13 @@ type header struct {
 	// width counts its cells, with any empty ones at the end.
 	width int
 	// names are in lower case, and the last is not empty.
-	names   []string
+	names []string
+	// ignored has the names of the columns that the caller has said to leave out.
 	ignored []string
 }
 
 // findHeader takes the first line that has the required names, with whichever separator gives it them.
-func findHeader(lines []string) (header, error) {
+func findHeader(lines, ignored []string) (header, error) {
 	fewest := requiredColumns
 	for i, line := range lines {
 		for _, separator := range separators {
@@ -63,7 +53,7 @@ func findHeader(lines []string) (header, error) {
 			}
 			missing := slices.DeleteFunc(slices.Clone(requiredColumns), func(name string) bool { return slices.Contains(names, name) })
 			if len(missing) == 0 {
-				return newHeader(lines[:i], line, separator, names)
+				return newHeader(lines[:i], line, separator, names, ignored)
 			} else if len(missing) < len(fewest) {
 				fewest = missing
 			}
@@ -73,7 +63,7 @@ func findHeader(lines []string) (header, error) {
 		strings.Join(fewest, " or "))
 }
 
-func newHeader(above []string, line string, separator rune, names []string) (header, error) {
+func newHeader(above []string, line string, separator rune, names, ignored []string) (header, error) {
 	// Sorting a whole sheet can move its header down, and the rows above it must not be taken for a title.
 	for i, title := range above {
 		cells, _ := newReader(strings.NewReader(title), separator, true).Read()
@@ -88,26 +78,49 @@ func newHeader(above []string, line string, separator rune, names []string) (hea
 		names = names[:len(names)-1]
 	}
 	h := header{line: len(above) + 1, separator: separator, width: width, names: names}
+	for _, name := range ignored {
+		h.ignored = append(h.ignored, strings.ToLower(strings.TrimSpace(name)))
+	}
 	h.padded = slices.ContainsFunc(strings.Split(quotedName.ReplaceAllString(line, `""`), string(separator)), hasOuterSpace)
 	if h.statement = isStatement(names); h.statement && !slices.Contains(names, "kind") {
 		return header{}, fmt.Errorf("line %d: %w", h.line, errNoKinds)
 	}
 	h.mayBeOldStatement = !h.statement && hasStatementDetails(names)
-	currency := currencyColumn
-	if !slices.ContainsFunc(names, currency.MatchString) {
-		currency = qualifiedCurrencyColumn
+	if err := h.checkColumns(); err != nil {
+		return header{}, fmt.Errorf("line %d: %w", h.line, err)
 	}
 	for i, name := range names {
-		switch known := slices.Contains(requiredColumns, name) || slices.Contains(optionalColumns, name) || h.statement && name == "kind"; {
-		case known && slices.Index(names, name) != i:
-			return header{}, fmt.Errorf("line %d: two columns are named %s", h.line, name)
-		case signColumn.MatchString(name):
-			return header{}, fmt.Errorf("line %d: the column %.40q would be ignored, so debits could be posted as credits: give each debit a negative amount, and remove the column", h.line, name)
-		case currency.MatchString(name):
+		if slices.Contains(currencyColumns, name) && !h.ignores(name) {
 			h.currencies = append(h.currencies, i)
-		case !known && name != "":
-			h.ignored = append(h.ignored, name)
 		}
 	}
 	return h, nil
+}
+
+func (h header) ignores(name string) bool { return slices.Contains(h.ignored, name) }
+
+// checkColumns refuses any column that is neither known nor ignored. No list of names could tell
+// the harmless ones from those that make a row a debit, a failed payment or another currency.
+func (h header) checkColumns() error {
+	needed, others := requiredColumns, slices.Concat(optionalColumns, currencyColumns)
+	if h.statement {
+		needed, others = slices.Concat(needed, kindColumns), append(others, derivedColumns...)
+	}
+	var unknown []string
+	for i, name := range h.names {
+		switch isNeeded := slices.Contains(needed, name); {
+		case isNeeded && h.ignores(name):
+			return fmt.Errorf("the column %s cannot be ignored", name)
+		case name == "", h.ignores(name):
+		case !isNeeded && !slices.Contains(others, name):
+			unknown = append(unknown, name)
+		case slices.Index(h.names, name) != i:
+			return fmt.Errorf("two columns are named %s", name)
+		}
+	}
+	if len(unknown) > 0 {
+		return fmt.Errorf("the columns %.40q are unknown, and may say that a row is a debit, has failed or is a leg of a transfer: "+
+			"if every row is to be posted with its amount as written, name each with --ignore-column", unknown[:min(len(unknown), maxMistakes)])
+	}
+	return nil
 }

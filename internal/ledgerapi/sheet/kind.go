@@ -3,7 +3,6 @@ package sheet
 import (
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 
 	"tallybrook.example/leasekeeper/api"
@@ -44,56 +43,19 @@ func hasStatementDetails(names []string) bool {
 
 var errNoKinds = errors.New("this statement has no column kind, so it does not tell legs from posts: export it again with this release, or remove the column seq if every row is a plain post")
 
-// kindSign is what one row shows of its kind.
-type kindSign int
+// kinds gives each a number, by its place.
+var kinds = []Kind{Post, Transfer, Capture}
 
-const (
-	noSign kindSign = iota
-	saysPost
-	saysTransfer
-	saysCapture
-	// saysOther is a word that no statement has.
-	saysOther
-	// A transfer's name marks a leg in any file.
-	namesTransfer
-	namesCapture
-)
-
-var (
-	kindWords    = map[Kind]kindSign{"": noSign, Post: saysPost, Transfer: saysTransfer, Capture: saysCapture}
-	transferName = regexp.MustCompile(`^'?[0-9a-f]{32}$`)
-)
-
-// parseKind takes a row's cells in the columns kind and transfer.
-func (h header) parseKind(kind, transfer string) (kindSign, error) {
-	switch sign, known := kindWords[Kind(kind)]; {
-	case h.statement && sign == noSign:
-		return 0, fmt.Errorf("the kind %.40q is not post, transfer or capture", kind)
-	case sign == saysCapture && transferName.MatchString(transfer):
-		return namesCapture, nil
-	case transferName.MatchString(transfer):
-		return namesTransfer, nil
-	case !known:
-		return saysOther, nil
+// parseKind takes a row's cells in the columns kind and transfer, which only a statement has.
+func (h header) parseKind(word, transfer string) (Kind, error) {
+	switch kind := Kind(word); {
+	case !h.statement:
+		return Post, nil
+	case !slices.Contains(kinds, kind):
+		return "", fmt.Errorf("the kind %.40q is not post, transfer or capture", word)
+	case kind == Post && transfer != "":
+		return Transfer, nil
 	default:
-		return sign, nil
+		return kind, nil
 	}
-}
-
-// kindColumn tells a statement that has lost its other columns from a bank's file, whose kinds may include "transfer" too.
-type kindColumn struct{ hasPost, hasOther bool }
-
-func (c *kindColumn) add(sign kindSign) {
-	c.hasPost, c.hasOther = c.hasPost || sign == saysPost, c.hasOther || sign == saysOther
-}
-
-// kindOf follows the add of every row.
-func (c *kindColumn) kindOf(sign kindSign) Kind {
-	switch ours := c.hasPost || !c.hasOther; {
-	case sign == namesCapture, ours && sign == saysCapture:
-		return Capture
-	case sign == namesTransfer, ours && sign == saysTransfer:
-		return Transfer
-	}
-	return Post
 }

@@ -24,12 +24,3 @@ func TestALegIsNoPostWhileAnyColumnShowsWhatItIs(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyAWordThatNoStatementHasMakesAKindForeign(t *testing.T) {
-	for others, want := range map[string]Kind{"sale": Post, "post": Transfer, "": Transfer, "post\neast/1,c,5,sale": Transfer} {
-		got, err := readRows([]byte("account,id,amount,kind\neast/1,a,5,transfer\neast/1,b,5," + others))
-		if err != nil || got.Rows[0].Kind != want || got.Rows[1].Kind != Post {
-			t.Errorf("beside %q, got %+v, %v", others, got, err)
-		}
-	}
-}

@@ -12,8 +12,8 @@ type rowsOfFile struct {
 	Rows []Row
 }
 
-func readRows(text []byte) (rowsOfFile, error) {
-	file, err := Read(text)
+func readRows(text []byte, ignored ...string) (rowsOfFile, error) {
+	file, err := Read(text, ignored...)
 	var rows []Row
 	for _, account := range file.Accounts {
 		rows = slices.AppendSeq(rows, account.Rows())

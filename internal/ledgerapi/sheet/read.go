@@ -34,24 +34,23 @@ type File struct {
 	// Accounts are in the order of their first rows.
 	Accounts []*Account
 	RowCount int
-	// Ignored names the columns that mean nothing to a post.
-	Ignored []string
 }
 
-// Read reads a whole file, or returns an error that names each bad row.
-func Read(file []byte) (File, error) {
+// Read reads a whole file, or returns an error that names each bad row. It refuses a column
+// that it does not know, unless ignored has its name, which may be in another case or empty.
+func Read(file []byte, ignored ...string) (File, error) {
 	lines, first, err := readLines(file)
 	if err != nil {
 		return File{}, err
 	}
-	h, err := findHeader(first)
+	h, err := findHeader(first, ignored)
 	if err != nil {
 		return File{}, err
 	}
 	nextLine, stop := iter.Pull2(lines)
 	defer stop()
 	var mistakes []error
-	out := collector{File: File{Ignored: h.ignored}, accounts: map[ledger.Merchant]*Account{}, ids: map[uint64]struct{}{}, kinds: new(kindColumn)}
+	out := collector{accounts: map[ledger.Merchant]*Account{}, ids: map[uint64]struct{}{}}
 	for r := newRecords(h, nextLine); len(mistakes) < maxMistakes; {
 		cells, line, err := r.next()
 		if errors.Is(err, io.EOF) {
@@ -63,9 +62,9 @@ func Read(file []byte) (File, error) {
 		if isBlank(cells) {
 			continue
 		}
-		row, sign, err := h.parse(cells)
+		row, err := h.parse(cells)
 		if row.Line = line; err == nil {
-			err = out.add(row, sign)
+			err = out.add(row)
 		}
 		if err != nil {
 			mistakes = append(mistakes, fmt.Errorf("line %d: %w", line, err))
@@ -82,16 +81,15 @@ type collector struct {
 	File
 	accounts map[ledger.Merchant]*Account
 	// ids has a hash of each row's account and ID.
-	ids   map[uint64]struct{}
-	kinds *kindColumn
+	ids map[uint64]struct{}
 }
 
 var hashSeed = maphash.MakeSeed()
 
-func (c *collector) add(row Row, sign kindSign) error {
+func (c *collector) add(row Row) error {
 	account := c.accounts[row.Merchant]
 	if account == nil {
-		account = &Account{Merchant: row.Merchant, FirstLine: row.Line, kinds: c.kinds}
+		account = &Account{Merchant: row.Merchant, FirstLine: row.Line}
 		account.Merchant.Region = strings.Clone(row.Merchant.Region) // It would keep its whole row in memory.
 		c.accounts[account.Merchant], c.Accounts = account, append(c.Accounts, account)
 	}
@@ -110,53 +108,52 @@ func (c *collector) add(row Row, sign kindSign) error {
 	}
 	c.ids[hash] = struct{}{}
 	c.RowCount++
-	c.kinds.add(sign)
-	account.add(row, sign)
+	account.add(row)
 	return nil
 }
 
-func (h header) parse(cells []string) (row Row, sign kindSign, err error) {
+func (h header) parse(cells []string) (row Row, err error) {
 	// A row that is cut short, or has an unquoted 1,250, would otherwise post a part of its amount.
 	if len(cells) < len(h.names) || len(cells) > h.width || !isBlank(cells[len(h.names):]) {
-		return row, sign, fmt.Errorf("it has %d cells, and line %d names %d columns", len(cells), h.line, len(h.names))
+		return row, fmt.Errorf("it has %d cells, and line %d names %d columns", len(cells), h.line, len(h.names))
 	}
 	if slices.ContainsFunc(cells, func(cell string) bool { return holdsRow(cell, h.separator) }) {
-		return row, sign, errors.New("a quote mark starts a cell that takes in what looks like another row: put each cell that has a quote mark in quotes, and double the marks inside it")
+		return row, errors.New("a quote mark starts a cell that takes in what looks like another row: put each cell that has a quote mark in quotes, and double the marks inside it")
+	}
+	for i, name := range h.names {
+		if name == "" && !h.ignores(name) && !isBlank(cells[i:i+1]) {
+			return row, fmt.Errorf("it has %.40q in column %d, which has no name: name the column, or give --ignore-column ''", cells[i], i+1)
+		}
 	}
 	written := func(name string) string {
-		if i := slices.Index(h.names, name); i >= 0 {
+		if i := slices.Index(h.names, name); i >= 0 && !h.ignores(name) {
 			return cells[i]
 		}
 		return ""
 	}
 	cell := func(name string) string { return strings.TrimSpace(written(name)) }
 	if row.Merchant, err = ledger.ParseMerchant(fromTextCell(cell("account"))); err != nil {
-		return row, sign, err
+		return row, err
 	}
 	if row.ID, err = h.parseID(written("id")); err != nil {
-		return row, sign, err
+		return row, err
 	}
 	if row.Amount, err = ParseAmount(cell("amount")); err != nil {
-		return row, sign, err
-	}
-	for i, name := range h.names {
-		if kind := strings.TrimSpace(cells[i]); row.Amount > 0 && debitType.MatchString(kind) && typeColumn.MatchString(name) {
-			return row, sign, fmt.Errorf("its type is %s, but its amount is a credit: give each debit a negative amount, or remove the column %s", kind, name)
-		}
+		return row, err
 	}
 	if row.Time, err = parseTime(cell("time")); err != nil {
-		return row, sign, err
+		return row, err
 	}
-	if sign, err = h.parseKind(cell("kind"), cell("transfer")); err != nil {
-		return row, sign, err
+	if row.Kind, err = h.parseKind(cell("kind"), cell("transfer")); err != nil {
+		return row, err
 	}
 	if row.Currency, err = h.currencyOf(cells); err != nil {
-		return row, sign, err
+		return row, err
 	}
 	data, err := h.parseData(written("data"))
 	if err != nil {
-		return row, sign, err
+		return row, err
 	}
 	row.Data = []byte(data)
-	return row, sign, row.Check(row.Merchant)
+	return row, row.Check(row.Merchant)
 }

@@ -33,7 +33,7 @@ func TestEveryWayOfSavingAFileGivesTheSamePosts(t *testing.T) {
 		"semicolons":              "sep=;\n" + with(",", ";"),
 		"spaces":                  with(",", ", "),
 		"a title and empty rows":  "Sales \"Q1\",,,,\nas of 01/02/2027,,,,\n,,,,\n" + plain + ",,,,\n  \n",
-		"another column":          with("data\n", "data,note\n", "\n", ",n\n"),
+		"an ignored column":       with("data\n", "data,Note\n", "\n", ",n\n"),
 		"an empty column":         with("\n", ",\n"),
 		"capitals":                with("account,id", "Account,ID"),
 		"another zone":            with("T10:00:00Z", " 15:30:00+05:30"),
@@ -43,7 +43,7 @@ func TestEveryWayOfSavingAFileGivesTheSamePosts(t *testing.T) {
 		"no zone":                 with("2027-01-05T10:00:00Z", "2027/1/5 10:00"),
 		"a typographic minus":     with("-30", "\u221230"),
 	} {
-		if got, err := readRows([]byte(file)); err != nil || describe(got) != want {
+		if got, err := readRows([]byte(file), "NOTE"); err != nil || describe(got) != want {
 			t.Errorf("%s: got %q, %v", name, describe(got), err)
 		}
 	}
@@ -75,7 +75,7 @@ func TestABadRowIsNamed(t *testing.T) {
 		start + "east/1,a,x,\neast/1,b,1,\n7,c,1,": "line 7:",
 		start + "east/1,'2027-001,1,":              "line 5: the apostrophe or the quote marks may or may not belong",
 		"account,date,time,id,amount,balance,currency,data,kind\neast/1,,,a,1,1,,,sale": `the kind "sale" is not`,
-		"account,id,amount,type\neast/1,a,-1,DEBIT\neast/1,b,1,DEBIT":                   "line 3: its type is DEBIT",
+		"account,id,amount,type\neast/1,a,-1,DEBIT\neast/1,b,1,DEBIT":                   `line 1: the columns ["type"] are unknown`,
 		"account,id,amount,Currency,currency\n":                                         "two columns are named currency",
 		start + "east/1,#N/A,1,":                                                        "line 5: the ID",
 		start + "east/1,#DIV/0!,1,":                                                     "line 5: the ID",
@@ -84,7 +84,7 @@ func TestABadRowIsNamed(t *testing.T) {
 		start + "east/1,\"inv-7  \",1,":                                                 "a space at one end",
 		start + "east/1, inv-7,1,":                                                      "line 5: the ID",
 		start + "east/1,1234567890123450,1,\neast/1,1234567890123450,1,":                "line 6: line 5 has the same account",
-		"account,id,amount,Debit/Credit\n":                                              "debits could be posted as credits",
+		"account,id,amount,Debit/Credit\n":                                              `the columns ["debit/credit"] are unknown`,
 		"a\x00c\x00c\x00":                                                               "line 1 is not in the UTF-8",
 	} {
 		if got, err := readRows([]byte(file)); err == nil || !strings.Contains(err.Error(), want) || len(got.Rows) > 0 {
@@ -102,7 +102,7 @@ func TestStrayQuoteMarksSwallowNoRow(t *testing.T) {
 	} {
 		for _, separator := range []string{"\t", ",", ";"} {
 			file := strings.ReplaceAll(file, "|", separator)
-			if got, err := readRows([]byte(file)); err == nil || !strings.HasPrefix(err.Error(), "line 2: a quote mark") {
+			if got, err := readRows([]byte(file), "note"); err == nil || !strings.HasPrefix(err.Error(), "line 2: a quote mark") {
 				t.Errorf("%q: got %q and %v", file, describe(got), err)
 			}
 		}
@@ -187,8 +187,8 @@ func FuzzRead(f *testing.F) {
 }
 
 func TestOtherFilesMayHaveColumnsLikeAStatements(t *testing.T) {
-	const file = "account,id,date,time,kind,amount,balance,currency,currency_code\neast/1,a,,,sale,5,5,EUR,978\n"
-	if got, err := readRows([]byte(file)); err != nil || got.Rows[0].Currency != "EUR" {
+	const file = "account,id,date,time,kind,amount,balance,currency,currency code\neast/1,a,,,sale,5,5,EUR,978\n"
+	if got, err := readRows([]byte(file), "date", "kind", "balance"); err != nil || got.Rows[0].Currency != "EUR" {
 		t.Errorf("got %q, %v", describe(got), err)
 	}
 	if got, err := readRows([]byte("account,id,amount,Currency Code\neast/1,a,5,JPY\n")); err != nil || got.Rows[0].Currency != "JPY" {
@@ -205,29 +205,15 @@ func TestOnlyAStatementsDataHasEscapes(t *testing.T) {
 	}
 }
 
-func TestLongerNamesOfTheCurrencyAndTheTypeCount(t *testing.T) {
-	if got, err := readRows([]byte("account,id,amount,Currency (ISO)\neast/1,a,5,JPY")); err != nil || got.Rows[0].Currency != "JPY" {
-		t.Errorf("got %q, %v", describe(got), err)
-	}
-	for file, want := range map[string]string{"\neast/1,a,5,USD": "USD", ",currency\neast/1,a,5,USD,EUR": "EUR"} {
-		if got, err := readRows([]byte("account,id,amount,Transaction Currency" + file)); err != nil || got.Rows[0].Currency != want {
-			t.Errorf("%q gave %q, %v", file, describe(got), err)
-		}
-	}
-	if _, err := readRows([]byte("account,id,amount,Transaction Type\neast/1,a,5,Debit")); err == nil {
-		t.Error("a debit passed for a credit")
-	}
-}
-
 // The file may be a statement from release 0.3 without its column seq, or another program's.
 func TestWhatMayBeAnOldStatementsEscapeIsRefused(t *testing.T) {
 	const start = "account,date,time,balance,currency,amount,id,data\neast/1,2027-01-09,,5,EUR,5,"
 	for _, cells := range []string{"'007,tea", "a,'+44 20", "a,'007", "a,'2027-001", `a,"""tea\x3b -10%"""`, `""" 77""",tea`, `a,""" 007-"""`, `"""\"" 77\""""",tea`} {
-		if got, err := readRows([]byte(start + cells)); err == nil || !strings.Contains(err.Error(), "may or may not") {
+		if got, err := readRows([]byte(start+cells), "date", "balance"); err == nil || !strings.Contains(err.Error(), "may or may not") {
 			t.Errorf("%s gave %s, %v", cells, describe(got), err)
 		}
 	}
-	if got, err := readRows([]byte(start + "007,'tis")); err != nil || got.Rows[0].ID != "007" || string(got.Rows[0].Data) != "'tis" {
+	if got, err := readRows([]byte(start+"007,'tis"), "date", "balance"); err != nil || got.Rows[0].ID != "007" || string(got.Rows[0].Data) != "'tis" {
 		t.Errorf("plain cells gave %s, %v", describe(got), err)
 	}
 }
@@ -245,10 +231,10 @@ func TestNoNameOfAColumnAndNoEscapeChangesAnotherFilesPost(t *testing.T) {
 		"account,id,amount,\"Fee, EUR\"\neast/1,a1 ,9,0":      "space at one end",
 		"account,id,amount\neast/1,\"\"\"C:\\reports\"\"\",9": "may or may not",
 		"account,id,amount\neast/1,\"\"\"a1 \"\"\",9":         "may or may not",
-		"account,id,amount,Type\neast/1,a,9,D":                "is a credit",
-		"account,id,amount,Type\neast/1,a,9,DBIT":             "is a credit",
+		"account,id,amount,Type\neast/1,a,9,D":                "are unknown",
+		"account,id,amount,Type\neast/1,a,9,DBIT":             "are unknown",
 	} {
-		if got, err := readRows([]byte(file)); err == nil || !strings.Contains(err.Error(), refusal) {
+		if got, err := readRows([]byte(file), "fee, eur"); err == nil || !strings.Contains(err.Error(), refusal) {
 			t.Errorf("%q gave %s, %v", file, describe(got), err)
 		}
 	}
