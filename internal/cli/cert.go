@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -15,8 +16,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/rules/auth"
 )
-
-const maxHosts = 100
 
 func newCertCommand() *cobra.Command {
 	return group("cert", "Create, list, renew and revoke the certificates of mutual TLS",
@@ -91,7 +90,7 @@ func newCreateCertCommand(role certs.Role, may, example string) *cobra.Command {
 		Example: fmt.Sprintf("  leasekeeper cert create-%v --ca ca --certs %s", role, example),
 	}
 	if role == certs.Node {
-		cmd.Use, cmd.Args = cmd.Use+" HOST...", arguments(1, maxHosts)
+		cmd.Use, cmd.Args = cmd.Use+" HOST...", arguments(1, math.MaxInt)
 	}
 	s := addSigningFlags(cmd, certs.Lifetime)
 	addCertDirFlag(cmd, &s.dir)
@@ -122,7 +121,7 @@ func newCreateCertCommand(role certs.Role, may, example string) *cobra.Command {
 
 func newRenewCertsCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use: "renew --ca DIR --certs DIR [HOST...]", Short: "Renew the certificates in a directory", Args: arguments(0, maxHosts),
+		Use: "renew --ca DIR --certs DIR [HOST...]", Short: "Renew the certificates in a directory", Args: arguments(0, math.MaxInt),
 		Long: `Renew the certificates in a directory, keeping their keys and rights. Hosts, if given,
 replace those of the node's. Running nodes and Go clients use the new files within seconds.`,
 		Example: "  leasekeeper cert renew --ca ca --certs certs/n1",

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -239,6 +240,9 @@ func (c *cluster) intercept(ctx context.Context, method string, req, reply any, 
 	return c.explain(invoke(ctx, method, req, reply, conn, opts...))
 }
 
+// absentError means that nothing answered, as when a node has yet to start. A failed handshake is an answer.
+type absentError struct{ error }
+
 // explain turns a gRPC error into one for people.
 func (c *cluster) explain(err error) error {
 	switch s := status.Convert(err); s.Code() {
@@ -247,8 +251,12 @@ func (c *cluster) explain(err error) error {
 	case codes.Canceled:
 		return errors.New("interrupted")
 	case codes.DeadlineExceeded:
-		return fmt.Errorf("no answer from %s within %v: try another node with --addr, or a longer --timeout", &c.addrs, c.timeout)
+		return absentError{fmt.Errorf("no answer from %s within %v: try another node with --addr, or a longer --timeout", &c.addrs, c.timeout)}
 	case codes.Unavailable:
+		// gRPC keeps only the text of a dial's error.
+		if strings.Contains(s.Message(), "Error while dialing") {
+			return absentError{c.unreachable(s.Message())}
+		}
 		return c.unreachable(s.Message())
 	default:
 		return errors.New(s.Message())

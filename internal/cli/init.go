@@ -3,14 +3,17 @@ package cli
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/ops/admin"
 )
@@ -100,14 +103,28 @@ func callInit(cmd *cobra.Command, cluster *cluster, req *api.InitRequest, limit 
 	began := time.Now()
 	ctx, cancel := context.WithTimeout(cmd.Context(), limit)
 	defer cancel()
-	status := func() string { return "waiting for the nodes to gather and write their ranges" }
+	var reached atomic.Bool
+	status := func() string {
+		if !reached.Load() {
+			return fmt.Sprintf("waiting for a node to answer at %s", &cluster.addrs)
+		}
+		return "waiting for the nodes to gather and write their ranges"
+	}
 	resp, err := meanwhile(cmd, status, func() (resp *api.InitResponse, err error) {
-		err = cluster.withAdmin(ctx, func(node api.AdminClient) error {
-			resp, err = admin.SendInit(ctx, node, req)
-			return cluster.explain(err)
-		})
-		return resp, err
+		for {
+			err = cluster.withAdmin(ctx, func(node api.AdminClient) error {
+				reached.Store(true)
+				resp, err = admin.SendInit(ctx, node, req)
+				return cluster.explain(err)
+			})
+			if _, absent := errors.AsType[absentError](err); !absent || reached.Load() || !system.Pause(ctx, firstPoll) {
+				return resp, err
+			}
+		}
 	})
+	if err != nil && ctx.Err() != nil && !reached.Load() {
+		return nil, cluster.unreachable(fmt.Sprintf("no node answered in %v", time.Since(began).Round(time.Second)))
+	}
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("no cluster was confirmed after %v: check that every node is running, and that their --join lists meet, then repeat init", time.Since(began).Round(time.Second))
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"os"
 	"runtime"
@@ -255,12 +256,11 @@ said, and that its merchant reconciles. It only reads. Exits 3 if any is not.`,
 }
 
 func newWorkloadMergeCommand() *cobra.Command {
-	const maxReports = 10_000
 	cmd := &cobra.Command{
 		Use:     "merge FILE...",
 		Short:   "Combine the --json results of shards that ran together",
 		Example: "  leasekeeper workload merge shard0.json shard1.json",
-		Args:    arguments(1, maxReports),
+		Args:    arguments(1, math.MaxInt),
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			reports := make([]workload.Report, len(paths))
 			for i, path := range paths {

@@ -16,6 +16,7 @@ import (
 	"os"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/rules/auth"
@@ -30,8 +31,8 @@ const (
 // backdate lets a machine whose clock is behind accept a new certificate.
 const backdate = time.Hour
 
-// maxRightsBytes keeps a certificate within what TLS libraries take in a handshake.
-const maxRightsBytes = 16 << 10
+// These keep a certificate within what TLS libraries take in a handshake.
+const maxRightsBytes, maxHostsBytes = 16 << 10, 32 << 10
 
 var hostName = regexp.MustCompile(`^(\*\.)?[\w-]{1,63}(\.[\w-]{1,63})*$`)
 
@@ -185,6 +186,9 @@ func (id Identity) template() (*x509.Certificate, error) {
 	}
 	if len(id.Hosts) == 0 {
 		return nil, errors.New("a node's certificate needs the names or addresses at which it is dialled")
+	}
+	if size := len(strings.Join(id.Hosts, "  ")); size > maxHostsBytes {
+		return nil, fmt.Errorf("the %d hosts take %d bytes, and the limit is %d: give each node a certificate of its own, with its own names", len(id.Hosts), size, maxHostsBytes)
 	}
 	cert.Subject.CommonName = cmp.Or(id.Name, id.Hosts[0])
 	for _, host := range id.Hosts {
