@@ -163,7 +163,7 @@ func spanToDelete(cmd *cobra.Command, args []string) (keys.Span, error) {
 	case !prefix && from != to:
 		return keys.Span{}, usagef(cmd, "give both --from and --to, or keep within a --prefix")
 	}
-	return parseSpan(cmd)
+	return parseSpan(cmd, parseKey)
 }
 
 func newScanCommand() *cobra.Command {
@@ -193,7 +193,7 @@ that is not plain text is quoted. A scan across ranges is not one snapshot.`,
 				return err
 			}
 		}
-		span, err := parseSpan(cmd)
+		span, err := parseSpan(cmd, parseKey)
 		if err != nil {
 			return err
 		}

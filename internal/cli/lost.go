@@ -45,7 +45,7 @@ func findLost(cmd *cobra.Command, cluster *cluster) (_ []lostSpan, readable *key
 	if name := emptyBound(cmd); name != "" {
 		return nil, nil, usagef(cmd, "--%s is empty: leave it out if you mean no bound", name)
 	}
-	span, err := parseSpan(cmd)
+	span, err := parseSpan(cmd, parsePlace)
 	if err != nil {
 		return nil, nil, err
 	}

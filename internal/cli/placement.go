@@ -54,7 +54,7 @@ func policyCommand(cmd *cobra.Command) *cobra.Command {
 	wait := cmd.Flags().Bool("wait", false, "wait until the replicas and leases under the prefix are in place")
 	maxWait := cmd.Flags().Duration("max-wait", 0, "how long to wait, or 0 for as long as it takes")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		prefix, err := parseKey(cmd, args[0])
+		prefix, err := parsePlace(cmd, args[0])
 		if err != nil {
 			return err
 		}

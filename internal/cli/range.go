@@ -95,7 +95,7 @@ func (l rangeListing[Row]) command(cmd *cobra.Command, req *api.RangesRequest) *
 	limit := cmd.Flags().Uint32("limit", 0, "the most ranges to print (default all)")
 	explicit(cmd.Flags(), "only", "system", "node", "limit")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		span, err := parseSpan(cmd)
+		span, err := parseSpan(cmd, parsePlace)
 		if err != nil {
 			return err
 		}
@@ -184,7 +184,7 @@ func rangeCommand(cmd *cobra.Command, run func(cmd *cobra.Command, cluster *clus
 		ref := &api.RangeRef{}
 		switch byKey := cmd.Flags().Changed("key"); {
 		case byKey && len(args) == 0:
-			if ref.Key, err = parseKey(cmd, *key); err != nil {
+			if ref.Key, err = parsePlace(cmd, *key); err != nil {
 				return err
 			}
 		case !byKey && len(args) == 1:

@@ -62,7 +62,7 @@ It exits with 3 if something is still wrong, or could not be checked.`,
 }
 
 func rangeOfKey(cmd *cobra.Command, cluster *cluster, text string) (uint64, error) {
-	key, err := parseKey(cmd, text)
+	key, err := parsePlace(cmd, text)
 	if err != nil {
 		return 0, err
 	}

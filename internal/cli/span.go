@@ -2,12 +2,14 @@ package cli
 
 import (
 	"bytes"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/textfile"
+	"tallybrook.example/leasekeeper/ledger"
 )
 
 // addEscapedFlag gives cmd the --escaped flag that parseKey obeys. No argument
@@ -26,6 +28,17 @@ func parseKey(cmd *cobra.Command, text string) ([]byte, error) {
 		return nil, usagef(cmd, `%s has a bad escape: write \\ for a backslash, \" for a quote and \xHH for any byte`, blob(text))
 	}
 	return []byte(key), nil
+}
+
+// parsePlace is parseKey for a command about where keys are kept. It refuses an account's name, such as west/7.
+// None of that account's keys starts so, and the command would report on another range, or move nothing.
+func parsePlace(cmd *cobra.Command, text string) ([]byte, error) {
+	if m, err := ledger.ParseMerchant(text); err == nil && !switchedOn(cmd, "escaped") {
+		return nil, usagef(cmd, "%s looks like an account's name, which is not a key: write %s for the account, "+
+			"or %s for a prefix that covers its archive too. If you do mean the key, add --escaped",
+			blob(text), shellWord([]byte(m.String())), shellWord([]byte(strings.TrimSuffix(m.String(), "}"))))
+	}
+	return parseKey(cmd, text)
 }
 
 // addSpanFlags gives cmd the flags that parseSpan reads.
@@ -48,12 +61,12 @@ func emptyBound(cmd *cobra.Command) string {
 	return ""
 }
 
-// parseSpan returns the keys that satisfy all of --prefix, --from and --to.
-func parseSpan(cmd *cobra.Command) (keys.Span, error) {
+// parseSpan returns the keys that satisfy all of --prefix, --from and --to, each of which it reads with parse.
+func parseSpan(cmd *cobra.Command, parse func(*cobra.Command, string) ([]byte, error)) (keys.Span, error) {
 	var bounds [3][]byte
 	for i, name := range []string{"prefix", "from", "to"} {
 		var err error
-		if bounds[i], err = parseKey(cmd, cmd.Flag(name).Value.String()); err != nil {
+		if bounds[i], err = parse(cmd, cmd.Flag(name).Value.String()); err != nil {
 			return keys.Span{}, err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/textfile"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
+	"tallybrook.example/leasekeeper/ledger"
 )
 
 // LayoutExample shows each kind of line that ParseLayout reads.
@@ -142,6 +143,12 @@ func fields(line string) ([]string, error) {
 		}
 		if i == 1 && w.Quote == 0 && strayPunctuation.MatchString(w.Raw) {
 			return nil, fmt.Errorf(`%.60q has punctuation around it: remove that, or put the word in " or ' if it is meant`, w.Raw)
+		}
+		if i == 1 && w.Quote == 0 && texts[0] == "place" {
+			if m, err := ledger.ParseMerchant(w.Raw); err == nil {
+				return nil, fmt.Errorf(`%.60q looks like an account's name, which is not a key: write %.60q for the account, or put the word in " or ' if it is meant`,
+					w.Raw, strings.TrimSuffix(m.String(), "}"))
+			}
 		}
 	}
 	return texts, nil
