@@ -84,6 +84,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [lending-by-a-dry-run](lending-by-a-dry-run.md) | How a stopped replica lends records, and gives up only what every replica lacks |
 | [rebuild-rate](rebuild-rate.md) | Pacing snapshots by delay, their CPU for each byte, and failovers with cold caches |
 | [steady-replication](steady-replication.md) | Groups that append and commit without the Raft library, which checks them later |
+| [own-raft](own-raft.md) | Replacing etcd's library and its bypass by one path, with the library as the tests' oracle |
 | [driver-ticks](driver-ticks.md) | Who turns the loop, the length of a tick, and a large node's ceiling |
 | [prefetching](prefetching.md) | Overlapping the loop's cache misses, the last comparison with 0.2, the remaining profile, and 10,000 clients |
 

@@ -159,12 +159,23 @@ func (g *Group) Cached(index uint64) (Entry, bool) {
 	return Entry{Index: index, Term: g.term(index), Conf: g.slot(index).shape.conf(), Data: g.cache[index-released-1]}, true
 }
 
+// Synced reports whether an entry after Base is durable.
+func (g *Group) Synced(index uint64) bool { return g.slot(index).before(g.log.synced) }
+
+// SizeBetween returns the size of the Data, and the number, of the kept entries past after and up to through.
+func (g *Group) SizeBetween(after, through uint64) (bytes, entries int) {
+	for index := max(after, g.base.Index) + 1; index <= through; index++ {
+		bytes, entries = bytes+g.slot(index).shape.size(), entries+1
+	}
+	return bytes, entries
+}
+
 // Release frees the Data of the entries up to through, which must be synced.
 func (g *Group) Release(through uint64) {
 	if through <= g.released() {
 		return
 	}
-	if through > g.Last() || !g.slot(through).before(g.log.synced) {
+	if through > g.Last() || !g.Synced(through) {
 		panic(fmt.Sprintf("raftlog: %+v: release of %d, which is not synced (last is %d)", g.key, through, g.Last()))
 	}
 	g.uncache(through)

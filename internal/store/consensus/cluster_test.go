@@ -36,6 +36,8 @@ type node struct {
 	state replica.State
 	// stalled keeps its log from syncing, and refusing makes Send fail.
 	stalled, refusing bool
+	// unreachable makes Send fail for one replica.
+	unreachable ranges.ReplicaID
 	// paced keeps it from reading entries back for followers.
 	paced bool
 	// applied has the data of each entry that had any, and latest the last such entry.
@@ -90,7 +92,7 @@ func (n *node) cutPower() *node {
 }
 
 func (n *node) Send(m *Message) bool {
-	if n.refusing {
+	if n.refusing || m.To == n.unreachable {
 		return false
 	}
 	var copied Message

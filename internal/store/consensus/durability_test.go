@@ -51,7 +51,7 @@ func TestVoteWaitsForTheVotersDisk(t *testing.T) {
 	}
 	c.nodes[2].stalled = false
 	c.settle()
-	if got := c.nodes[2].cutPower().storage.hard; got.Term != 2 || got.Vote != 1 || !c.nodes[1].Leading() {
+	if got := c.nodes[2].cutPower().node.HardState(); got.Term != 2 || got.Vote != 1 || !c.nodes[1].Leading() {
 		t.Errorf("after a loss of power the voter has %+v", got)
 	}
 }
@@ -148,7 +148,7 @@ func TestOpenFitsTheLogToTheState(t *testing.T) {
 		leader.write("a", Urgent)
 		leader.write("b", Urgent)
 		n := c.start(2, c.nodes[2].fs, replica.State{Desc: c.desc, Applied: tc.applied})
-		hard := n.storage.hard
+		hard := n.node.HardState()
 		if n.storage.log.Last() != tc.last || hard.Term != tc.term || hard.Commit < tc.applied.Index || (hard.Vote == 1) != (tc.term == 2) {
 			t.Errorf("%s: the log ends at %d, with %+v", tc.name, n.storage.log.Last(), hard)
 		}

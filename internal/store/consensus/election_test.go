@@ -4,7 +4,6 @@ import "testing"
 
 func TestStepDownNeedsNoTicks(t *testing.T) {
 	c, leader := ledByOne(t, 3)
-	leader.ping() // Raft now takes every follower for active.
 	leader.StepDown()
 	if leader.Standing() != (Standing{Term: 2}) {
 		t.Errorf("it has %+v", leader.Standing())

@@ -9,10 +9,10 @@ import (
 // replica knows to be committed, or with any entry up to the index precious.
 //
 // Raft rules that out for committed entries, unless a voter has forgotten what it
-// acknowledged. The library would then answer as if the logs agreed, and never mend them.
+// acknowledged. It would then answer as if the logs agreed, and never mend them.
 func (g *Group) Contradicts(m *Message, precious uint64) bool {
 	log := g.storage.log
-	through := min(max(g.storage.hard.Commit, precious), log.Last())
+	through := min(max(g.node.Commit(), precious), log.Last())
 	if m.Kind != Append || m.index > through || m.Term < g.standing.Term {
 		return false
 	}

@@ -3,10 +3,9 @@ package consensus
 import (
 	"errors"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
+	"tallybrook.example/leasekeeper/internal/store/raft"
 )
 
 // Load reads applied entries back from the disk, for a follower that is behind.
@@ -25,27 +24,18 @@ type Load struct {
 }
 
 // onDisk reports whether the next entry for f is in the log, and not in memory.
-func (g *Group) onDisk(f Follower) bool { return !f.NeedsSnapshot && f.next <= g.storage.applied }
-
-// reportLacks follows Raft's asking for entries that are only on the disk.
-func (g *Group) reportLacks() {
-	var scratch [8]Follower
-	for _, f := range g.Followers(scratch[:0]) {
-		if g.onDisk(f) {
-			g.owner.Lacks(f.Replica)
-		}
-	}
-}
+func (g *Group) onDisk(f Follower) bool { return !f.NeedsSnapshot && f.Next <= g.storage.applied }
 
 // StartLoad returns the load that follower waits for, or nil. The caller runs it on
 // another goroutine, and then calls Finish on this one.
 func (g *Group) StartLoad(follower ranges.ReplicaID) *Load {
-	if g.node == nil || !g.Leading() {
+	if g.closed || !g.Leading() {
 		return nil
 	}
-	for _, f := range g.Followers(nil) {
+	var scratch [8]Follower
+	for _, f := range g.Followers(scratch[:0]) {
 		if f.Replica == follower && g.onDisk(f) {
-			return g.loadFrom(f.next, follower)
+			return g.loadFrom(f.Next, follower)
 		}
 	}
 	return nil
@@ -53,9 +43,9 @@ func (g *Group) StartLoad(follower ranges.ReplicaID) *Load {
 
 func (g *Group) loadFrom(index uint64, follower ranges.ReplicaID) *Load {
 	l := &Load{group: g, follower: follower, term: g.standing.Term}
-	l.read = g.storage.log.StartLoad(index, g.storage.applied+1, maxMessageBytes)
+	l.read = g.storage.log.StartLoad(index, g.storage.applied+1, raft.MaxMessageBytes)
 	if l.read.Last() == g.storage.applied {
-		l.unapplied = g.storage.unapplied(maxMessageBytes - l.Bytes())
+		l.unapplied = g.storage.appendEntries(nil, g.storage.applied+1, raft.MaxMessageBytes-l.Bytes())
 	}
 	return l
 }
@@ -96,14 +86,15 @@ func (l *Load) Damage() error {
 // Finish sends the entries to the follower, and returns how many bytes they hold.
 func (l *Load) Finish() (bytes int) {
 	g := l.group
-	if g.node == nil || !g.Leading() || len(l.entries) == 0 {
+	if g.closed || !g.Leading() || len(l.entries) == 0 {
 		return 0
 	}
 	g.storage.loaded = l.entries
 	if g.standing.Term == l.term { // Another leader may have replaced entries that had not committed.
 		g.storage.loaded = append(g.storage.loaded, l.unapplied...)
 	}
-	g.hearsay(pb.MsgHeartbeatResp, l.follower, 0)
+	g.node.Retry(l.follower)
+	g.node.Flush()
 	g.storage.loaded = nil
 	for i := range l.entries {
 		bytes += len(l.entries[i].Data)

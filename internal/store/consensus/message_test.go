@@ -6,12 +6,12 @@ import (
 
 	"github.com/google/go-cmp/cmp"
 	"github.com/google/go-cmp/cmp/cmpopts"
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/rules/support"
+	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 )
 
 func TestDecodeAdmitsOnlyAPeersMessages(t *testing.T) {
@@ -20,10 +20,10 @@ func TestDecodeAdmitsOnlyAPeersMessages(t *testing.T) {
 		"an unknown kind":             {Kind: Decline + 1, From: 1, To: 2, Term: 1},
 		"from nobody":                 {Kind: Vote, To: 2, Term: 1},
 		"from the receiver itself":    {Kind: VoteReply, From: 2, To: 2, Term: 1},
-		"term 0, which Raft believes": {Kind: Append, From: 1, To: 2},
+		"term 0":                      {Kind: Append, From: 1, To: 2},
 		"an answer that is overdue":   {Kind: Answer, From: 1, To: 2, Term: 1, Wait: -1},
-		"an entry that is no command": {Kind: Append, From: 1, To: 2, Term: 1, entries: []pb.Entry{{Data: []byte{0x7f}}}},
-		"or no membership change":     {Kind: Append, From: 1, To: 2, Term: 1, entries: []pb.Entry{{Type: pb.EntryConfChangeV2, Data: []byte{7}}}},
+		"an entry that is no command": {Kind: Append, From: 1, To: 2, Term: 1, entries: []raftlog.Entry{{Data: []byte{0x7f}}}},
+		"or no membership change":     {Kind: Append, From: 1, To: 2, Term: 1, entries: []raftlog.Entry{{Conf: true, Data: []byte{7}}}},
 	} {
 		if r := wire.NewReader(m.Encode(nil)); !errors.Is(new(Message).Decode(&r), wire.ErrMalformed) {
 			t.Errorf("%s: it was admitted", name)
@@ -54,10 +54,10 @@ func FuzzMessage(f *testing.F) {
 		m := Message{Range: 7, Kind: kind, From: 1, To: 2, Term: 5, Priority: Priority(kind) % Announced, index: 10, logTerm: 4, commit: 9}
 		switch kind {
 		case Supply:
-			m.end, m.entries = replica.Position{Index: 20, Term: 5}, []pb.Entry{{Index: 11, Term: 4}}
+			m.end, m.entries = replica.Position{Index: 20, Term: 5}, []raftlog.Entry{{Index: 11, Term: 4}}
 		case Append, Relay:
-			change, _ := (&pb.ConfChangeV2{Context: (&replica.Command{Kind: replica.Reconfigure, Step: leave}).Encode()}).Marshal()
-			m.entries = []pb.Entry{{Index: 11, Term: 4}, {Index: 12, Term: 5, Type: pb.EntryConfChangeV2, Data: change}}
+			change := encodeChange(new(ranges.Descriptor), new(ranges.Descriptor), (&replica.Command{Kind: replica.Reconfigure, Step: leave}).Encode())
+			m.entries = []raftlog.Entry{{Index: 11, Term: 4}, {Index: 12, Term: 5, Conf: true, Data: change}}
 		case AppendReply:
 			m.reject, m.hint = true, 8
 		case Vote, Question, Answer:

@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 )
 
@@ -11,22 +9,12 @@ import (
 
 // SaveLastFirst has a leader send its latest proposal to nobody until that is on its own disk.
 func (g *Group) SaveLastFirst() {
-	g.leaveSteady()
-	g.unsaved = append(g.unsaved, g.last)
-	g.host.WhenSynced(func() { g.unsaved = g.unsaved[1:] })
-}
-
-// awaitsSave reports whether m has been put off until the next log write, for the sake of SaveLastFirst.
-func (g *Group) awaitsSave(m *pb.Message, priority Priority) bool {
-	if len(g.unsaved) == 0 || m.Type != pb.MsgApp || m.Index+uint64(len(m.Entries)) < g.unsaved[0] {
-		return false
-	}
-	g.host.hold(g, []pb.Message{*m}, priority)
-	return true
+	g.node.WithholdLast()
+	g.host.syncUrgent = true
 }
 
 // Acknowledged returns the last entry that this replica has from the leader of its present term, or zero. It may not be synced yet.
-func (g *Group) Acknowledged() replica.Position { return inTerm(g.end(), g.standing.Term) }
+func (g *Group) Acknowledged() replica.Position { return inTerm(g.node.Last(), g.standing.Term) }
 
 // Acknowledged is Group.Acknowledged for the sender of a Supply, and is synced.
 func (m *Message) Acknowledged() replica.Position { return inTerm(m.end, m.Term) }

@@ -2,7 +2,7 @@ package consensus
 
 import "tallybrook.example/leasekeeper/internal/base/prefetch"
 
-// Prefetch fetches what a steady group uses. The Raft library's own structures are out of reach.
+// Prefetch fetches what it takes to append, acknowledge and apply an entry.
 func (g *Group) Prefetch(depth prefetch.Depth) {
 	switch depth {
 	case 0:
@@ -10,7 +10,6 @@ func (g *Group) Prefetch(depth prefetch.Depth) {
 		return
 	case 1:
 		prefetch.End(g.storage.stamps)
-		prefetch.End(g.proposals)
 	}
 	g.storage.log.Prefetch(depth - 1)
 }

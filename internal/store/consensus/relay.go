@@ -3,10 +3,11 @@ package consensus
 import (
 	"slices"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
+	"tallybrook.example/leasekeeper/internal/storage/raftlog"
+	"tallybrook.example/leasekeeper/internal/store/raft"
 )
 
 // A leader that fails has usually sent its last entries to some followers and not to others. A
@@ -26,16 +27,14 @@ func (g *Group) Relay(after clock.Mono) {
 	if term, _ := s.log.Term(s.applied); term != g.standing.Term {
 		return
 	}
-	entries, err := s.Entries(s.applied+1, s.log.Last()+1, maxMessageBytes)
-	if err != nil {
-		return
-	}
-	for _, member := range s.desc.Replicas {
+	entries := g.entriesFrom(s.applied + 1)
+	for _, member := range g.node.Membership().Replicas {
 		if member.Votes() && member.ID != leader && member.ID != g.key.Replica {
-			g.owner.Send(&Message{
+			g.host.outgoing = Message{
 				Range: g.key.Range, Kind: Relay, From: g.key.Replica, To: member.ID, Term: g.standing.Term, Priority: Urgent,
 				index: s.applied, entries: entries,
-			})
+			}
+			g.owner.Send(&g.host.outgoing)
 		}
 	}
 }
@@ -43,8 +42,7 @@ func (g *Group) Relay(after clock.Mono) {
 // TakeRelay appends what the log lacks of a Relay, if the group follows the given leader in the
 // relay's term. genuine must accept each of its commands. A relay never replaces an entry.
 func (g *Group) TakeRelay(m *Message, leader ranges.ReplicaID, genuine func(command []byte) bool) {
-	g.process() // Entries may have come in this very turn.
-	if g.node == nil || leader == 0 || g.Leading() || g.standing != (Standing{m.Term, leader}) {
+	if g.closed || leader == 0 || g.Leading() || g.standing != (Standing{m.Term, leader}) {
 		return
 	}
 	last := g.storage.log.Last()
@@ -52,11 +50,11 @@ func (g *Group) TakeRelay(m *Message, leader ranges.ReplicaID, genuine func(comm
 		return
 	}
 	lacked := m.entries[last-m.index:]
-	if slices.ContainsFunc(lacked, func(e pb.Entry) bool {
+	if slices.ContainsFunc(lacked, func(e raftlog.Entry) bool {
 		data, _ := command(&e) // Decode has checked that each entry holds a command.
 		return e.Term != m.Term || !genuine(data)
 	}) {
 		return
 	}
-	g.step(pb.Message{Type: pb.MsgApp, From: uint64(leader), To: uint64(g.key.Replica), Term: m.Term, Index: last, LogTerm: m.Term, Entries: lacked}, Urgent)
+	g.step(&raft.Message{Kind: raft.Append, Priority: Urgent, From: leader, Term: m.Term, Index: last, LogTerm: m.Term, Entries: lacked}, proof.Claim{})
 }

@@ -6,7 +6,10 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	pb "go.etcd.io/raft/v3/raftpb"
+
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/storage/raftlog"
+	"tallybrook.example/leasekeeper/internal/store/raft"
 )
 
 func TestProposeKnowsWhereItsEntryWillBe(t *testing.T) {
@@ -58,8 +61,8 @@ func TestPingRepairs(t *testing.T) {
 		}},
 		{"a full window", func(c *cluster, leader *node) {
 			c.isolate(3)
-			for range 1100 {
-				leader.write("a", Urgent)
+			for range 50 {
+				leader.write(strings.Repeat("a", 100<<10), Urgent)
 			}
 		}},
 	} {
@@ -80,7 +83,7 @@ func TestAppliedEntriesAreReadBackForAFollower(t *testing.T) {
 	c, leader := ledByOne(t, 3)
 	c.isolate(3)
 	for i := range 5 {
-		leader.write(strings.Repeat(string(rune('a'+i)), maxMessageBytes/2), Urgent)
+		leader.write(strings.Repeat(string(rune('a'+i)), raft.MaxMessageBytes/2), Urgent)
 	}
 	c.heal()
 	leader.ping()
@@ -143,11 +146,18 @@ func TestAPingAfterADroppedAppendNeedsNoRefusal(t *testing.T) {
 	}
 }
 
+// writeWithout leaves the leader knowing that the follower, which must be isolated, lacks the write.
+func (n *node) writeWithout(follower ranges.ReplicaID, data string) {
+	n.unreachable = follower
+	n.write(data, Urgent)
+	n.unreachable = 0
+	n.Ping(follower)
+}
+
 func TestALoadCoversTheEntriesThatApplyWhileItRuns(t *testing.T) {
 	c, leader := ledByOne(t, 3)
 	c.isolate(3)
-	leader.write("a", Urgent)
-	leader.reportUnreachable(3)
+	leader.writeWithout(3, "a")
 	leader.paced, c.nodes[2].stalled = true, true
 	last := leader.write("b", Urgent)
 	load := leader.StartLoad(3)
@@ -167,11 +177,10 @@ func TestALoadCoversTheEntriesThatApplyWhileItRuns(t *testing.T) {
 func TestALoadSendsNoEntryThatAnotherLeaderHasReplaced(t *testing.T) {
 	c, leader := ledByOne(t, 5)
 	c.isolate(5)
-	leader.write("a", Urgent)
+	leader.writeWithout(5, "a")
 	for _, n := range c.nodes {
 		n.paced = true
 	}
-	leader.reportUnreachable(5)
 	c.isolate(1, 5)
 	leader.write("replaced", Urgent)
 	load := leader.StartLoad(5)
@@ -187,9 +196,105 @@ func TestALoadSendsNoEntryThatAnotherLeaderHasReplaced(t *testing.T) {
 	load.Finish()
 	c.settle()
 	for _, m := range c.sent {
-		if slices.ContainsFunc(m.entries, func(e pb.Entry) bool { return strings.Contains(string(e.Data), "replaced") }) {
+		if slices.ContainsFunc(m.entries, func(e raftlog.Entry) bool { return strings.Contains(string(e.Data), "replaced") }) {
 			t.Error("the leader sent an entry that is no longer in its log")
 		}
 	}
 	c.wantApplied(5, "a")
+}
+
+func TestALeaderStopsSendingToAFollowerWhoseWindowIsFull(t *testing.T) {
+	const entryBytes, window = 16 << 10, 4 << 20
+	c, leader := ledByOne(t, 3)
+	c.isolate(3)
+	for range 2 * window / entryBytes {
+		leader.write(strings.Repeat("x", entryBytes), Urgent)
+	}
+	sent := 0
+	for _, m := range c.sent {
+		if m.To == 3 {
+			sent += len(m.entries) * entryBytes
+		}
+	}
+	if sent > window+entryBytes {
+		t.Errorf("the follower was sent %d bytes with a window of %d", sent, window)
+	}
+}
+
+func TestALogMayBeTruncatedThroughAllThatHasApplied(t *testing.T) {
+	c, leader := ledByOne(t, 3)
+	for _, data := range []string{"a", "b", "c"} {
+		leader.write(data, Urgent)
+	}
+	for id, n := range c.nodes {
+		if !n.Forget(n.storage.applied) {
+			t.Fatalf("replica %d has truncated nothing", id)
+		}
+	}
+	leader.ping()
+	c.elect(2).write("d", Urgent)
+	c.wantApplied(2, "a", "b", "c", "d")
+}
+
+func TestAFollowerRefusesAnAppendAfterAnEntryOfAnotherTerm(t *testing.T) {
+	for name, terms := range map[string]struct{ leader, previous uint64 }{
+		"its own last entry is from an earlier leader": {3, 3},
+		"the leader's previous entry is":               {2, 1},
+	} {
+		c, _ := ledByOne(t, 3)
+		follower := c.nodes[2]
+		c.nodes[1].write("a", Urgent)
+		c.isolate(2)
+		c.must(follower.Receive(&Message{Kind: Ping, From: 1, To: 2, Term: terms.leader}))
+		c.settle()
+		last := follower.storage.log.Last()
+		c.must(follower.Receive(&Message{
+			Kind: Append, From: 1, To: 2, Term: terms.leader,
+			index: last, logTerm: terms.previous, entries: []raftlog.Entry{{Index: last + 1, Term: terms.leader}},
+		}))
+		if c.settle(); follower.storage.log.Last() != last {
+			t.Errorf("%s: the follower took the append", name)
+		}
+	}
+}
+
+func TestAWindowOpensAsItsFirstEntriesAreAcknowledged(t *testing.T) {
+	c, leader := ledByOne(t, 2)
+	follower := c.nodes[2]
+	follower.stalled = true
+	entry := strings.Repeat("x", 1<<20)
+	leader.write(entry, Urgent)
+	underWay := follower.host.StartSync()
+	for range 5 {
+		leader.write(entry, Urgent)
+	}
+	before := follower.Last()
+	c.must(underWay.Run())
+	follower.host.FinishSync(underWay)
+	if c.settle(); before != leader.Last()-2 || follower.Last() != before+1 {
+		t.Errorf("of %d entries the follower had %d, and %d after it acknowledged one", leader.Last(), before, follower.Last())
+	}
+}
+
+func TestOneRefusalFindsWhereLogsAgree(t *testing.T) {
+	c := newCluster(t, 5)
+	// The two logs are those of replicas that led by turns, each with an entry that nobody else got.
+	for id, terms := range map[ranges.ReplicaID][]uint64{1: {3, 5, 7, 9}, 2: {2, 4, 6, 8}} {
+		n := c.nodes[id]
+		for _, term := range terms {
+			n.storage.log.Append(raftlog.HardState{Term: term}, []raftlog.Entry{{Index: n.storage.log.Last() + 1, Term: term}})
+		}
+		n.work()
+		n.cutPower()
+	}
+	leader := c.elect(1)
+	refusals := 0
+	for _, m := range c.sent {
+		if m.Kind == AppendReply && m.From == 2 && m.reject {
+			refusals++
+		}
+	}
+	if f := leader.Followers(nil)[0]; refusals != 1 || f.Match != leader.Last() {
+		t.Errorf("after %d refusals the follower has %+v", refusals, f)
+	}
 }

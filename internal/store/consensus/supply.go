@@ -1,11 +1,10 @@
 package consensus
 
 import (
-	"go.etcd.io/raft/v3"
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"tallybrook.example/leasekeeper/internal/base/ranges"
-	"tallybrook.example/leasekeeper/internal/rules/replica"
+	"tallybrook.example/leasekeeper/internal/rules/proof"
+	"tallybrook.example/leasekeeper/internal/storage/raftlog"
+	"tallybrook.example/leasekeeper/internal/store/raft"
 )
 
 // In Raft only a leader sends entries, and only a replica with a recent log can become one. When links are
@@ -15,44 +14,31 @@ import (
 // That voter's log is a prefix of the log that the leader of its last term had. To Raft, a supply is therefore
 // an append from that leader which was slow to arrive, and whose acknowledgement is lost.
 
-// end returns the position of the log's last entry.
-func (g *Group) end() replica.Position { return g.position(g.storage.log.Last()) }
-
-func (g *Group) position(index uint64) replica.Position {
-	term, _ := g.storage.log.Term(index)
-	return replica.Position{Index: index, Term: term}
-}
-
-// moreRecent compares the ends of two logs as an election does.
-func moreRecent(a, b replica.Position) bool {
-	return a.Term > b.Term || a.Term == b.Term && a.Index > b.Index
-}
-
 // Fetch asks a voter for the entries that this log lacks, and for how far they have committed.
 func (g *Group) Fetch(from ranges.ReplicaID) { g.fetchAfter(from, 0) }
 
 // fetchAfter is Fetch, where the two logs are known to agree through the given index.
 func (g *Group) fetchAfter(from ranges.ReplicaID, agreed uint64) {
-	end := g.end()
+	end := g.node.Last()
 	g.owner.Send(&Message{
 		Range: g.key.Range, Kind: Fetch, From: g.key.Replica, To: from, Term: g.standing.Term, Priority: Urgent,
-		index: end.Index, logTerm: end.Term, commit: max(agreed, g.storage.hard.Commit),
+		index: end.Index, logTerm: end.Term, commit: max(agreed, g.node.Commit()),
 	})
 }
 
 // AnswerFetch supplies what it can from memory. Otherwise it returns a load, which the caller runs on
 // another goroutine before it calls Supply, or it reports that only a snapshot would do.
 func (g *Group) AnswerFetch(m *Message) (_ *Load, needsSnapshot bool) {
-	theirs, agreed := replica.Position{Index: m.index, Term: m.logTerm}, min(m.commit, g.storage.log.Last())
-	if g.position(m.index) == theirs {
+	theirs, agreed := m.position(), min(m.commit, g.storage.log.Last())
+	if g.node.Position(m.index) == theirs {
 		agreed = m.index
 	}
-	if moreRecent(theirs, g.end()) {
+	if raft.MoreRecent(theirs, g.node.Last()) {
 		g.Fetch(m.From)
 	}
 	switch {
-	case !moreRecent(g.end(), theirs):
-		g.supply(m.From, g.storage.hard.Commit, nil)
+	case !raft.MoreRecent(g.node.Last(), theirs):
+		g.supply(m.From, g.node.Commit(), nil)
 	case agreed < g.storage.log.Base().Index:
 		return nil, true
 	case agreed < g.storage.applied:
@@ -65,7 +51,7 @@ func (g *Group) AnswerFetch(m *Message) (_ *Load, needsSnapshot bool) {
 
 // Supply sends the entries of a load that AnswerFetch returned.
 func (l *Load) Supply() {
-	if g := l.group; g.node != nil && len(l.entries) > 0 && l.entries[0].Index > g.storage.log.Base().Index {
+	if g := l.group; !g.closed && len(l.entries) > 0 && l.entries[0].Index > g.storage.log.Base().Index {
 		g.storage.loaded = l.entries
 		g.supplyAfter(l.follower, l.entries[0].Index-1)
 		g.storage.loaded = nil
@@ -73,19 +59,19 @@ func (l *Load) Supply() {
 }
 
 func (g *Group) supplyAfter(to ranges.ReplicaID, index uint64) {
-	if entries, err := g.storage.Entries(index+1, g.storage.log.Last()+1, maxMessageBytes); err == nil {
+	if entries := g.storage.appendEntries(nil, index+1, raft.MaxMessageBytes); len(entries) > 0 {
 		g.supply(to, index, entries)
 	}
 }
 
 // supply waits for the disk, since the end of the log that it reports is as good as an acknowledgement.
-func (g *Group) supply(to ranges.ReplicaID, after uint64, entries []pb.Entry) {
+func (g *Group) supply(to ranges.ReplicaID, after uint64, entries []raftlog.Entry) {
 	m := &Message{
 		Range: g.key.Range, Kind: Supply, From: g.key.Replica, To: to, Term: g.standing.Term, Priority: Urgent,
-		index: after, logTerm: g.position(after).Term, entries: entries, commit: g.storage.hard.Commit, end: g.end(),
+		index: after, logTerm: g.node.Position(after).Term, entries: entries, commit: g.node.Commit(), end: g.node.Last(),
 	}
 	g.host.WhenSynced(func() {
-		if g.node != nil && g.end() == m.end {
+		if !g.closed && g.node.Last() == m.end {
 			g.owner.Send(m)
 		}
 	})
@@ -101,17 +87,17 @@ func (g *Group) AsAppend(m *Message) (Message, bool) {
 
 // gainsFrom spares a candidate that a majority has backed already, since new entries would end its campaign.
 func (g *Group) gainsFrom(m *Message) bool {
-	return len(m.entries) > 0 && moreRecent(m.end, g.end()) && !g.Leading() && g.node.BasicStatus().RaftState != raft.StateCandidate
+	return len(m.entries) > 0 && raft.MoreRecent(m.end, g.node.Last()) && !g.Leading() && g.node.Role() != raft.Candidate
 }
 
 // TakeSupply takes what is new in m, and asks its sender for the rest. It reports whether that has
 // brought the log level with the sender's.
 func (g *Group) TakeSupply(m *Message) (caughtUp bool) {
-	after, entries, committed := replica.Position{Index: m.index, Term: m.logTerm}, m.entries, g.storage.hard.Commit
-	for ; len(entries) > 0 && g.position(entries[0].Index).Term == entries[0].Term; entries = entries[1:] {
-		after = g.position(entries[0].Index)
+	after, entries, committed := m.position(), m.entries, g.node.Commit()
+	for ; len(entries) > 0 && g.node.Position(entries[0].Index).Term == entries[0].Term; entries = entries[1:] {
+		after = g.node.Position(entries[0].Index)
 	}
-	if g.position(after.Index) != after {
+	if g.node.Position(after.Index) != after {
 		return false
 	}
 	replaces := after.Index < g.storage.log.Last()
@@ -120,7 +106,7 @@ func (g *Group) TakeSupply(m *Message) (caughtUp bool) {
 		if g.gainsFrom(m) && len(entries) == 0 && replaces {
 			g.fetchAfter(m.From, after.Index)
 		}
-		g.CommitThrough(g.position(min(m.commit, after.Index)))
+		g.CommitThrough(g.node.Position(min(m.commit, after.Index)))
 		return false
 	}
 	term := max(g.standing.Term, m.end.Term)
@@ -128,12 +114,12 @@ func (g *Group) TakeSupply(m *Message) (caughtUp bool) {
 		// A leader of the present term may have been told of the entries that go, and would have them committed.
 		term++
 	}
-	g.step(pb.Message{Type: pb.MsgApp, From: raft.None, Term: term, Index: after.Index, LogTerm: after.Term, Entries: entries, Commit: m.commit}, Urgent)
-	if g.process(); g.node == nil {
+	g.step(&raft.Message{Kind: raft.Append, Priority: Urgent, Term: term, Index: after.Index, LogTerm: after.Term, Entries: entries, Commit: m.commit}, proof.Claim{})
+	if g.process(); g.closed {
 		return false
 	}
-	if g.end() != m.end {
-		g.fetchAfter(m.From, g.end().Index)
+	if g.node.Last() != m.end {
+		g.fetchAfter(m.From, g.node.Last().Index)
 	}
-	return g.end() == m.end
+	return g.node.Last() == m.end
 }

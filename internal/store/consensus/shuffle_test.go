@@ -4,87 +4,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
-
-	pb "go.etcd.io/raft/v3/raftpb"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 )
-
-func TestASteadyGroupCommitsWithoutTheLibrary(t *testing.T) {
-	c, leader := ledByOne(t, 5)
-	leader.write("a", Urgent)
-	leader.write("b", Urgent)
-	leader.write("c", Urgent)
-	c.wantApplied(1, "a", "b", "c")
-	c.wantApplied(5, "a", "b")
-	for id, n := range c.nodes {
-		if commit := n.node.BasicStatus().Commit; commit >= n.Committed().Index {
-			t.Errorf("the library of replica %d has been told of commit %d", id, commit)
-		}
-	}
-	c.isolate(1)
-	c.elect(5).write("d", Urgent)
-	c.wantApplied(5, "a", "b", "c", "d")
-}
-
-func TestASteadyLeaderStopsSendingToAFollowerWhoseWindowIsFull(t *testing.T) {
-	const entryBytes, window = 16 << 10, 4 << 20
-	c, leader := ledByOne(t, 3)
-	c.isolate(3)
-	for range 2 * window / entryBytes {
-		leader.write(strings.Repeat("x", entryBytes), Urgent)
-	}
-	sent := 0
-	for _, m := range c.sent {
-		if m.To == 3 {
-			sent += len(m.entries) * entryBytes
-		}
-	}
-	if sent > window+maxSteadyBytes || !leader.steady.on {
-		t.Errorf("the follower was sent %d bytes with a window of %d, and the leader is steady: %t", sent, window, leader.steady.on)
-	}
-}
-
-func TestALogMayBeTruncatedPastAllThatTheLibraryKnows(t *testing.T) {
-	c, leader := ledByOne(t, 3)
-	for _, data := range []string{"a", "b", "c"} {
-		leader.write(data, Urgent)
-	}
-	for id, n := range c.nodes {
-		if applied := n.storage.applied; !n.steady.on || applied <= n.steady.known || !n.Forget(applied) {
-			t.Fatalf("replica %d has not truncated entries that its library lacks", id)
-		}
-	}
-	leader.ping()
-	c.elect(2).write("d", Urgent)
-	c.wantApplied(2, "a", "b", "c", "d")
-}
-
-func TestAFollowerRefusesAnAppendAfterAnEntryOfAnotherTerm(t *testing.T) {
-	for name, terms := range map[string]struct{ leader, previous uint64 }{
-		"its own last entry is from an earlier leader": {3, 3},
-		"the leader's previous entry is":               {2, 1},
-	} {
-		c, _ := ledByOne(t, 3)
-		follower := c.nodes[2]
-		c.nodes[1].write("a", Urgent)
-		c.isolate(2)
-		c.must(follower.Receive(&Message{Kind: Ping, From: 1, To: 2, Term: terms.leader}))
-		c.settle()
-		last := follower.storage.log.Last()
-		c.must(follower.Receive(&Message{
-			Kind: Append, From: 1, To: 2, Term: terms.leader,
-			index: last, logTerm: terms.previous, entries: []pb.Entry{{Index: last + 1, Term: terms.leader}},
-		}))
-		if c.settle(); follower.storage.log.Last() != last {
-			t.Errorf("%s: the follower took the append", name)
-		}
-	}
-}
 
 // shuffler takes a cluster's smallest steps in a random order.
 type shuffler struct {
@@ -111,12 +36,10 @@ func (s *shuffler) step(n *node) {
 		n.host.Process()
 	case roll < 900:
 		s.moveDisk(n)
-	case roll < 970:
+	case roll < 985:
 		if n.Leading() {
 			n.Propose((&replica.Command{Kind: replica.Write, Data: fmt.Append(nil, s.random.Uint64())}).Encode(), Urgent)
 		}
-	case roll < 985:
-		n.leaveSteady()
 	case roll < 999:
 		n.pingAll()
 	default:
@@ -150,12 +73,10 @@ func (s *shuffler) checkApplied(n *node, e Entry) {
 	if data, seen := s.chosen[e.Index]; seen && data != string(e.Data) {
 		s.t.Fatalf("replica %d applied another entry %d than some other did", n.id, e.Index)
 	}
-	if s.chosen[e.Index] = string(e.Data); s.random.IntN(20) == 0 {
-		n.leaveSteady()
-	}
+	s.chosen[e.Index] = string(e.Data)
 }
 
-func TestGroupsMayLeaveTheirSteadyStateAtAnyMoment(t *testing.T) {
+func TestGroupsAgreeWhateverTheOrderOfTheirSteps(t *testing.T) {
 	for seed := range uint64(60) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			voters := ranges.ReplicaID(2 + seed%4)
