@@ -2545,7 +2545,7 @@ type RemainingResponse struct {
 	Conflicts *uint64 `protobuf:"varint,9,opt,name=conflicts,proto3,oneof" json:"conflicts,omitempty"`
 	// The directory may have such copies that are not in files yet, or the successor that has it did not answer.
 	Unsaved bool `protobuf:"varint,10,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
-	// The files in the untraced/ of the node or its leaving successor.
+	// Only release 0.4 sets this.
 	Untraced      uint64 `protobuf:"varint,11,opt,name=untraced,proto3" json:"untraced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3254,7 +3254,7 @@ type SurveyResponse struct {
 	Conflicts uint64 `protobuf:"varint,9,opt,name=conflicts,proto3" json:"conflicts,omitempty"`
 	// The node may have such copies that are not in files yet.
 	Unsaved bool `protobuf:"varint,10,opt,name=unsaved,proto3" json:"unsaved,omitempty"`
-	// The files in its untraced/.
+	// Only release 0.4 sets this.
 	Untraced uint64 `protobuf:"varint,11,opt,name=untraced,proto3" json:"untraced,omitempty"`
 	// As far as this node knows, the one that was asked about is staying, and may be given replicas.
 	ThinksStaying bool `protobuf:"varint,12,opt,name=thinks_staying,json=thinksStaying,proto3" json:"thinks_staying,omitempty"`

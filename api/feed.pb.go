@@ -92,7 +92,7 @@ type FeedRequest struct {
 	Parts bool `protobuf:"varint,7,opt,name=parts,proto3" json:"parts,omitempty"`
 	// Also report a change with no keys when a write to other keys raises the revision of the feed's.
 	Revisions bool `protobuf:"varint,8,opt,name=revisions,proto3" json:"revisions,omitempty"`
-	// Report Change.writes in place of puts and deletes. A node of release 0.3 ignores this.
+	// Report Change.writes in place of puts and deletes.
 	InOrder       bool `protobuf:"varint,9,opt,name=in_order,json=inOrder,proto3" json:"in_order,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -535,7 +535,7 @@ type PullRequest struct {
 	CloseThrough int64 `protobuf:"varint,5,opt,name=close_through,json=closeThrough,proto3" json:"close_through,omitempty"`
 	// Lets the node send this many more bytes. It sends a response only while it has credit left.
 	Credit uint32 `protobuf:"varint,6,opt,name=credit,proto3" json:"credit,omitempty"`
-	// If set, the node gives up any credit that it has beyond this. A node of release 0.3 does not.
+	// If set, the node gives up any credit that it has beyond this.
 	MaxCredit     uint32 `protobuf:"varint,7,opt,name=max_credit,json=maxCredit,proto3" json:"max_credit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

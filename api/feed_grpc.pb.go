@@ -36,7 +36,6 @@ const (
 //	FAILED_PRECONDITION  The cursor is from another cluster.
 //	INVALID_ARGUMENT     The request or its cursor is malformed.
 //	PERMISSION_DENIED    The caller may not read all of the span.
-//	UNIMPLEMENTED        The upgrade from release 0.2 is not final.
 //
 // After any other, call again at any node, with the cursor of the last mark.
 type FeedClient interface {
@@ -100,7 +99,6 @@ type Feed_PullClient = grpc.BidiStreamingClient[PullRequest, PullResponse]
 //	FAILED_PRECONDITION  The cursor is from another cluster.
 //	INVALID_ARGUMENT     The request or its cursor is malformed.
 //	PERMISSION_DENIED    The caller may not read all of the span.
-//	UNIMPLEMENTED        The upgrade from release 0.2 is not final.
 //
 // After any other, call again at any node, with the cursor of the last mark.
 type FeedServer interface {

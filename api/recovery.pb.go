@@ -122,13 +122,13 @@ type ListCopiesResponse struct {
 	Applicants map[uint32]string `protobuf:"bytes,13,rep,name=applicants,proto3" json:"applicants,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The disk's free space is below its reserve.
 	DiskFull bool `protobuf:"varint,14,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
-	// The cluster's version allows recovery epochs.
+	// Always true. The command of release 0.4 asks.
 	StartsEpochs bool `protobuf:"varint,50,opt,name=starts_epochs,json=startsEpochs,proto3" json:"starts_epochs,omitempty"`
 	// The highest recovery epoch that the node knows of, for any key.
 	HighestEpoch uint64 `protobuf:"varint,51,opt,name=highest_epoch,json=highestEpoch,proto3" json:"highest_epoch,omitempty"`
 	// For each peer that this process has heard, how long ago its last frame arrived.
 	HeardMillisAgo map[uint32]int64 `protobuf:"bytes,55,rep,name=heard_millis_ago,json=heardMillisAgo,proto3" json:"heard_millis_ago,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// The node knows that the cluster's version lets a range mark keys as lost.
+	// Always true. The command of release 0.4 asks.
 	MarksLostKeys bool `protobuf:"varint,56,opt,name=marks_lost_keys,json=marksLostKeys,proto3" json:"marks_lost_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -924,7 +924,7 @@ type RebuiltRange struct {
 	// Where the range begins: above every term and revision that its keys can have had.
 	Term     uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Revision int64  `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
-	// Some node has reported marks_lost_keys, which this one may not have learned yet.
+	// Nodes ignore this.
 	MarkLostKeys  bool `protobuf:"varint,55,opt,name=mark_lost_keys,json=markLostKeys,proto3" json:"mark_lost_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -100,10 +100,9 @@ type UpgradeStage struct {
 	Floor uint32 `protobuf:"varint,1,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The cluster's version, as far as the node knows.
 	Active uint32 `protobuf:"varint,2,opt,name=active,proto3" json:"active,omitempty"`
-	// In an answer from version 3 on: how many of the node's replicas have yet to learn the incarnation of
-	// each of their voters. Until they have, they would not notice that a voter's disk was restored.
+	// Only release 0.4 sets this.
 	UnnamedReplicas uint32 `protobuf:"varint,3,opt,name=unnamed_replicas,json=unnamedReplicas,proto3" json:"unnamed_replicas,omitempty"`
-	// In an answer: the latest version that the node's program speaks. Release 0.3 leaves it out.
+	// In an answer: the latest version that the node's program speaks.
 	Latest        uint32 `protobuf:"varint,4,opt,name=latest,proto3" json:"latest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -255,7 +254,7 @@ type UpgradeNode struct {
 	Addr  string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
 	// The node's release and build, or empty if it does not answer.
 	Program string `protobuf:"bytes,3,opt,name=program,proto3" json:"program,omitempty"`
-	// Unset if the node does not answer, or runs release 0.2.
+	// Unset if the node does not answer.
 	Stage *UpgradeStage `protobuf:"bytes,4,opt,name=stage,proto3" json:"stage,omitempty"`
 	// Why the node does not answer.
 	Error           string `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`

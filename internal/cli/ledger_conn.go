@@ -56,8 +56,6 @@ type ledgerConn struct {
 	mu sync.Mutex
 	// node has no connection until the first call, or after a failure. It keeps its cluster.
 	node probed
-	// earlier has the addresses of nodes that have lacked a call.
-	earlier []string
 }
 
 // ledgerError is an answer from the service that holds for all of a command's attempts.
@@ -87,9 +85,7 @@ func (l *ledgerConn) Invoke(ctx context.Context, method string, req, reply any, 
 		if err != nil && node.cluster == "" && failure == nil {
 			return err // No node has ever answered, so the address is probably wrong.
 		}
-		if err != nil && errors.Is(failure, errLacksCall) {
-			break // Only nodes of an earlier release answer.
-		} else if err != nil {
+		if err != nil {
 			failure = cmp.Or(failure, err)
 			continue
 		}
@@ -104,8 +100,6 @@ func (l *ledgerConn) Invoke(ctx context.Context, method string, req, reply any, 
 			failure = namedError{failure, name}
 		case name == "outcome-unknown":
 			failure, mayHaveHappened = namedError{failure, "unavailable"}, writes
-		case code == codes.Unimplemented && l.passOver(node):
-			failure = fmt.Errorf("%s %w", node.addr, errLacksCall)
 		case mayHaveHappened && !ledgerapi.IsFinal(name) && (name != "" || code == codes.PermissionDenied || code == codes.Unimplemented):
 			cancel() // Repeating will not help, and this answer says nothing of the earlier attempt.
 		case name != "":
@@ -128,22 +122,6 @@ func (*ledgerConn) NewStream(context.Context, *grpc.StreamDesc, string, ...grpc.
 	return nil, errors.New("a stream cannot be repeated as a call is")
 }
 
-// candidates needs mu.
-func (l *ledgerConn) candidates() []string {
-	return slices.DeleteFunc(slices.Clone(l.cluster.addrs.list), func(addr string) bool { return slices.Contains(l.earlier, addr) })
-}
-
-// passOver keeps later calls from a node of an earlier release, and reports true, unless no other is left.
-func (l *ledgerConn) passOver(node probed) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	others := slices.ContainsFunc(l.candidates(), func(addr string) bool { return addr != node.addr })
-	if others {
-		l.earlier = append(l.earlier, node.addr)
-	}
-	return others
-}
-
 // choose returns the node to call. Even with an error, it names the cluster that the command has reached.
 func (l *ledgerConn) choose(ctx context.Context, again bool) (probed, error) {
 	l.mu.Lock()
@@ -153,7 +131,7 @@ func (l *ledgerConn) choose(ctx context.Context, again bool) (probed, error) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, longestProbe)
 	defer cancel()
-	best := bestNode(ctx, l.pool, l.candidates(), l.node.cluster)
+	best := bestNode(ctx, l.pool, l.cluster.addrs.list, l.node.cluster)
 	best.cluster = cmp.Or(l.node.cluster, best.cluster)
 	if l.node = best; best.err == nil {
 		return best, nil

@@ -4,8 +4,6 @@ import (
 	"testing"
 
 	"google.golang.org/grpc"
-
-	"tallybrook.example/leasekeeper/internal/ledgerapi"
 )
 
 func TestAnErrorThatIsNotFinalSaysNothingOfAnEarlierAttempt(t *testing.T) {
@@ -18,14 +16,7 @@ func TestAnErrorThatIsNotFinalSaysNothingOfAnEarlierAttempt(t *testing.T) {
 	)
 }
 
-func TestALedgerCommandPassesOverNodesThatLackItsCall(t *testing.T) {
-	r, earlier := serveLedger(t), serveNode(t, func(*grpc.Server, string) {})
-	for range 3 {
-		earlier += "," + serveNode(t, func(*grpc.Server, string) {})
-	}
-	current := serveNode(t, func(s *grpc.Server, _ string) { ledgerapi.Register(s, ledgerapi.New("", r.do, nil)) })
-	for range 5 {
-		runSteps(t, step{args: "ledger balance east/1 --addr " + earlier + "," + current, out: "0 EUR\n"})
-	}
+func TestALedgerCommandSaysThatANodeLacksItsCall(t *testing.T) {
+	earlier := serveNode(t, func(*grpc.Server, string) {})
 	runSteps(t, step{args: "ledger balance east/1 --addr " + earlier, code: exitFailed, err: "runs an earlier release"})
 }

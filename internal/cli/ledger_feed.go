@@ -131,8 +131,6 @@ func (f *ledgerFeed) followAt(ctx context.Context, node probed) error {
 func finalFeedError(node probed, name string, err error) error {
 	message := strings.TrimPrefix(status.Convert(err).Message(), name+": ")
 	switch code := status.Code(err); {
-	case code == codes.Unimplemented:
-		return fmt.Errorf("%s runs an earlier release, which has no feeds: finish the upgrade first", node.addr)
 	case code == codes.PermissionDenied, name != "" && code != codes.Unavailable && code != codes.ResourceExhausted:
 		return namedError{errors.New(message), cmp.Or(name, "denied")}
 	}

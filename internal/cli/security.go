@@ -6,11 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
@@ -21,21 +18,13 @@ func (c *cluster) withSecurity(ctx context.Context, use func(api.SecurityClient)
 	if err != nil {
 		return err
 	}
-	pool := rpc.NewPool(security, grpc.WithChainUnaryInterceptor(c.intercept, explainOldNode))
+	pool := rpc.NewPool(security, grpc.WithUnaryInterceptor(c.intercept))
 	defer pool.Close()
 	best := c.awaitNode(ctx, pool, c.addrs.list)
 	if best.err != nil {
 		return best.err
 	}
 	return use(api.NewSecurityClient(best.conn))
-}
-
-func explainOldNode(ctx context.Context, method string, req, reply any, conn *grpc.ClientConn, invoke grpc.UnaryInvoker, opts ...grpc.CallOption) error {
-	err := invoke(ctx, method, req, reply, conn, opts...)
-	if status.Code(err) == codes.Unimplemented {
-		return status.Errorf(codes.Unimplemented, "that node runs an earlier release: name one in --addr that runs release %s", version.Release)
-	}
-	return err
 }
 
 // unreachedNode is one that a command could not ask.

@@ -85,8 +85,8 @@ func finalize(ctx context.Context, c *cluster) (*upgradeReport, error) {
 	}
 }
 
-// askUpgrade returns the status, after one try at finalizing if that is wanted. It passes over the nodes of earlier releases:
-// 0.2 lacks the service, and 0.3 would call the cluster final at its own version.
+// askUpgrade returns the status, after one try at finalizing if that is wanted. It passes over the nodes of
+// the previous release, which would call the cluster final at their own version.
 func askUpgrade(ctx context.Context, c *cluster, finalizing bool) (*upgradeReport, error) {
 	security, err := certs.AdminDialing(c.certs)
 	if err != nil {
@@ -108,7 +108,6 @@ func askUpgrade(ctx context.Context, c *cluster, finalizing bool) (*upgradeRepor
 			return nil, c.explain(best.err)
 		}
 		c.id = cmp.Or(c.id, best.cluster)
-		// Status comes first, since Finalize at a node of 0.3 would shut 0.2 out.
 		upgrades := api.NewUpgradeClient(best.conn)
 		report, err := upgrades.Status(ctx, &api.UpgradeStatusRequest{})
 		if earlier := status.Code(err) == codes.Unimplemented || err == nil && report.GetTarget() < uint32(version.Latest); !earlier {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/net/dial"
 	"tallybrook.example/leasekeeper/internal/net/framed"
 	"tallybrook.example/leasekeeper/internal/net/meter"
@@ -85,7 +86,7 @@ func (d *Dialer) Locate(ctx context.Context, addr, cluster string, req *api.Loca
 
 // Open is KV.Stream. The stream and its connection end when ctx does.
 func (d *Dialer) Open(ctx context.Context, addr, cluster string) (*Stream, error) {
-	head := callHead(kindStream, cluster)
+	head := append(callHead(kindStream, cluster), version.Release...)
 	if conn := d.take(addr, nil); conn != nil {
 		// It has just answered a lookup, so requests need not wait a round trip to see that it works.
 		context.AfterFunc(ctx, conn.Close)

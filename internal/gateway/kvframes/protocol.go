@@ -24,7 +24,7 @@ type kind byte
 
 const (
 	// kindLocate and kindStream begin a call, and are followed by the length of the ID of the
-	// cluster that it is for, and that ID. A LocateRequest follows kindLocate's.
+	// cluster that it is for, and that ID. A LocateRequest follows kindLocate's, and the client's release kindStream's.
 	kindLocate kind = 1
 	kindStream kind = 2
 	// kindMessage is followed by the call's next message.

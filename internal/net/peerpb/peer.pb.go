@@ -97,89 +97,6 @@ func (*Outdated) Descriptor() ([]byte, []int) {
 	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{1}
 }
 
-// Loading is the detail of a refusal by a node that is reading its files. They may prove the caller old.
-type Loading struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Loading) Reset() {
-	*x = Loading{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Loading) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Loading) ProtoMessage() {}
-
-func (x *Loading) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Loading.ProtoReflect.Descriptor instead.
-func (*Loading) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{2}
-}
-
-// Misled is the detail of a refusal by a node that the caller has proved old, and that
-// had taken part since it lost writes.
-type Misled struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Misled) Reset() {
-	*x = Misled{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Misled) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Misled) ProtoMessage() {}
-
-func (x *Misled) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Misled.ProtoReflect.Descriptor instead.
-func (*Misled) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Misled) GetNode() uint32 {
-	if x != nil {
-		return x.Node
-	}
-	return 0
-}
-
 type Chunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -189,7 +106,7 @@ type Chunk struct {
 
 func (x *Chunk) Reset() {
 	*x = Chunk{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +118,7 @@ func (x *Chunk) String() string {
 func (*Chunk) ProtoMessage() {}
 
 func (x *Chunk) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[4]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +131,7 @@ func (x *Chunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Chunk.ProtoReflect.Descriptor instead.
 func (*Chunk) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{4}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Chunk) GetData() []byte {
@@ -230,7 +147,7 @@ type Candidate struct {
 	Directory string                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	Addr      string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
 	Region    string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
-	// The latest cluster version that its program speaks. Release 0.2 leaves it out.
+	// The latest cluster version that its program speaks.
 	LatestVersion uint32 `protobuf:"varint,40,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -238,7 +155,7 @@ type Candidate struct {
 
 func (x *Candidate) Reset() {
 	*x = Candidate{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +167,7 @@ func (x *Candidate) String() string {
 func (*Candidate) ProtoMessage() {}
 
 func (x *Candidate) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[5]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +180,7 @@ func (x *Candidate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Candidate.ProtoReflect.Descriptor instead.
 func (*Candidate) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{5}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Candidate) GetDirectory() string {
@@ -309,7 +226,7 @@ type HelloRequest struct {
 
 func (x *HelloRequest) Reset() {
 	*x = HelloRequest{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +238,7 @@ func (x *HelloRequest) String() string {
 func (*HelloRequest) ProtoMessage() {}
 
 func (x *HelloRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[6]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +251,7 @@ func (x *HelloRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloRequest.ProtoReflect.Descriptor instead.
 func (*HelloRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{6}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HelloRequest) GetAddr() string {
@@ -394,7 +311,7 @@ type HelloResponse struct {
 
 func (x *HelloResponse) Reset() {
 	*x = HelloResponse{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +323,7 @@ func (x *HelloResponse) String() string {
 func (*HelloResponse) ProtoMessage() {}
 
 func (x *HelloResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[7]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +336,7 @@ func (x *HelloResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HelloResponse.ProtoReflect.Descriptor instead.
 func (*HelloResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HelloResponse) GetCluster() string {
@@ -512,7 +429,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +441,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[8]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +454,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Plan) GetCluster() string {
@@ -572,7 +489,7 @@ type OfferRequest struct {
 
 func (x *OfferRequest) Reset() {
 	*x = OfferRequest{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +501,7 @@ func (x *OfferRequest) String() string {
 func (*OfferRequest) ProtoMessage() {}
 
 func (x *OfferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[9]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +514,7 @@ func (x *OfferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferRequest.ProtoReflect.Descriptor instead.
 func (*OfferRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OfferRequest) GetDirectory() string {
@@ -626,7 +543,7 @@ type OfferResponse struct {
 
 func (x *OfferResponse) Reset() {
 	*x = OfferResponse{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +555,7 @@ func (x *OfferResponse) String() string {
 func (*OfferResponse) ProtoMessage() {}
 
 func (x *OfferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[10]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +568,7 @@ func (x *OfferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OfferResponse.ProtoReflect.Descriptor instead.
 func (*OfferResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OfferResponse) GetRival() *Plan {
@@ -677,7 +594,7 @@ type BeginRequest struct {
 
 func (x *BeginRequest) Reset() {
 	*x = BeginRequest{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +606,7 @@ func (x *BeginRequest) String() string {
 func (*BeginRequest) ProtoMessage() {}
 
 func (x *BeginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[11]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +619,7 @@ func (x *BeginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
 func (*BeginRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BeginRequest) GetCluster() string {
@@ -721,7 +638,7 @@ type JoinRequest struct {
 	Replaces uint32 `protobuf:"varint,3,opt,name=replaces,proto3" json:"replaces,omitempty"`
 	// The applicant is empty, was told of no cluster, and only follows a call to its address.
 	Summoned bool `protobuf:"varint,4,opt,name=summoned,proto3" json:"summoned,omitempty"`
-	// The name that the directory had as the node that it replaces, if it still knows. Release 0.2 leaves it out.
+	// The name that the directory had as the node that it replaces, if it still knows.
 	FormerDirectory string `protobuf:"bytes,145,opt,name=former_directory,json=formerDirectory,proto3" json:"former_directory,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -729,7 +646,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[12]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -741,7 +658,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[12]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -754,7 +671,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JoinRequest) GetSelf() *Candidate {
@@ -797,7 +714,7 @@ type JoinResponse struct {
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	// What the answering node caches of the system ranges.
 	View []byte `protobuf:"bytes,2,opt,name=view,proto3" json:"view,omitempty"`
-	// The cluster's version. Release 0.2 leaves it out.
+	// The cluster's version.
 	ClusterVersion uint32 `protobuf:"varint,40,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -805,7 +722,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[13]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +734,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[13]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +747,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JoinResponse) GetNode() uint32 {
@@ -865,7 +782,7 @@ type GossipRequest struct {
 
 func (x *GossipRequest) Reset() {
 	*x = GossipRequest{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[14]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -877,7 +794,7 @@ func (x *GossipRequest) String() string {
 func (*GossipRequest) ProtoMessage() {}
 
 func (x *GossipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[14]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -890,7 +807,7 @@ func (x *GossipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipRequest.ProtoReflect.Descriptor instead.
 func (*GossipRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{14}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GossipRequest) GetSelf() *api.NodeAddress {
@@ -920,7 +837,7 @@ type GossipResponse struct {
 
 func (x *GossipResponse) Reset() {
 	*x = GossipResponse{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[15]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +849,7 @@ func (x *GossipResponse) String() string {
 func (*GossipResponse) ProtoMessage() {}
 
 func (x *GossipResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[15]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +862,7 @@ func (x *GossipResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GossipResponse.ProtoReflect.Descriptor instead.
 func (*GossipResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{15}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GossipResponse) GetView() []byte {
@@ -975,7 +892,7 @@ type KnownEpochs struct {
 
 func (x *KnownEpochs) Reset() {
 	*x = KnownEpochs{}
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[16]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +904,7 @@ func (x *KnownEpochs) String() string {
 func (*KnownEpochs) ProtoMessage() {}
 
 func (x *KnownEpochs) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[16]
+	mi := &file_leasekeeper_peer_v1_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +917,7 @@ func (x *KnownEpochs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownEpochs.ProtoReflect.Descriptor instead.
 func (*KnownEpochs) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{16}
+	return file_leasekeeper_peer_v1_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *KnownEpochs) GetDigest() []byte {
@@ -1024,10 +941,7 @@ const file_leasekeeper_peer_v1_peer_proto_rawDesc = "" +
 	"\x1eleasekeeper/peer/v1/peer.proto\x12\x13leasekeeper.peer.v1\x1a\x17leasekeeper/v1/kv.proto\"\x06\n" +
 	"\x04Done\"\n" +
 	"\n" +
-	"\bOutdated\"\t\n" +
-	"\aLoading\"\x1c\n" +
-	"\x06Misled\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\"\x1b\n" +
+	"\bOutdated\"\x1b\n" +
 	"\x05Chunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\"|\n" +
 	"\tCandidate\x12\x1c\n" +
@@ -1106,51 +1020,49 @@ func file_leasekeeper_peer_v1_peer_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_peer_v1_peer_proto_rawDescData
 }
 
-var file_leasekeeper_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_leasekeeper_peer_v1_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_leasekeeper_peer_v1_peer_proto_goTypes = []any{
 	(*Done)(nil),            // 0: leasekeeper.peer.v1.Done
 	(*Outdated)(nil),        // 1: leasekeeper.peer.v1.Outdated
-	(*Loading)(nil),         // 2: leasekeeper.peer.v1.Loading
-	(*Misled)(nil),          // 3: leasekeeper.peer.v1.Misled
-	(*Chunk)(nil),           // 4: leasekeeper.peer.v1.Chunk
-	(*Candidate)(nil),       // 5: leasekeeper.peer.v1.Candidate
-	(*HelloRequest)(nil),    // 6: leasekeeper.peer.v1.HelloRequest
-	(*HelloResponse)(nil),   // 7: leasekeeper.peer.v1.HelloResponse
-	(*Plan)(nil),            // 8: leasekeeper.peer.v1.Plan
-	(*OfferRequest)(nil),    // 9: leasekeeper.peer.v1.OfferRequest
-	(*OfferResponse)(nil),   // 10: leasekeeper.peer.v1.OfferResponse
-	(*BeginRequest)(nil),    // 11: leasekeeper.peer.v1.BeginRequest
-	(*JoinRequest)(nil),     // 12: leasekeeper.peer.v1.JoinRequest
-	(*JoinResponse)(nil),    // 13: leasekeeper.peer.v1.JoinResponse
-	(*GossipRequest)(nil),   // 14: leasekeeper.peer.v1.GossipRequest
-	(*GossipResponse)(nil),  // 15: leasekeeper.peer.v1.GossipResponse
-	(*KnownEpochs)(nil),     // 16: leasekeeper.peer.v1.KnownEpochs
-	(*api.NodeAddress)(nil), // 17: leasekeeper.v1.NodeAddress
-	(*api.EpochSpan)(nil),   // 18: leasekeeper.v1.EpochSpan
+	(*Chunk)(nil),           // 2: leasekeeper.peer.v1.Chunk
+	(*Candidate)(nil),       // 3: leasekeeper.peer.v1.Candidate
+	(*HelloRequest)(nil),    // 4: leasekeeper.peer.v1.HelloRequest
+	(*HelloResponse)(nil),   // 5: leasekeeper.peer.v1.HelloResponse
+	(*Plan)(nil),            // 6: leasekeeper.peer.v1.Plan
+	(*OfferRequest)(nil),    // 7: leasekeeper.peer.v1.OfferRequest
+	(*OfferResponse)(nil),   // 8: leasekeeper.peer.v1.OfferResponse
+	(*BeginRequest)(nil),    // 9: leasekeeper.peer.v1.BeginRequest
+	(*JoinRequest)(nil),     // 10: leasekeeper.peer.v1.JoinRequest
+	(*JoinResponse)(nil),    // 11: leasekeeper.peer.v1.JoinResponse
+	(*GossipRequest)(nil),   // 12: leasekeeper.peer.v1.GossipRequest
+	(*GossipResponse)(nil),  // 13: leasekeeper.peer.v1.GossipResponse
+	(*KnownEpochs)(nil),     // 14: leasekeeper.peer.v1.KnownEpochs
+	(*api.NodeAddress)(nil), // 15: leasekeeper.v1.NodeAddress
+	(*api.EpochSpan)(nil),   // 16: leasekeeper.v1.EpochSpan
 }
 var file_leasekeeper_peer_v1_peer_proto_depIdxs = []int32{
-	5,  // 0: leasekeeper.peer.v1.HelloResponse.self:type_name -> leasekeeper.peer.v1.Candidate
-	5,  // 1: leasekeeper.peer.v1.Plan.nodes:type_name -> leasekeeper.peer.v1.Candidate
-	8,  // 2: leasekeeper.peer.v1.OfferRequest.plan:type_name -> leasekeeper.peer.v1.Plan
-	8,  // 3: leasekeeper.peer.v1.OfferResponse.rival:type_name -> leasekeeper.peer.v1.Plan
-	5,  // 4: leasekeeper.peer.v1.JoinRequest.self:type_name -> leasekeeper.peer.v1.Candidate
-	17, // 5: leasekeeper.peer.v1.GossipRequest.self:type_name -> leasekeeper.v1.NodeAddress
-	17, // 6: leasekeeper.peer.v1.GossipResponse.moved:type_name -> leasekeeper.v1.NodeAddress
-	18, // 7: leasekeeper.peer.v1.KnownEpochs.spans:type_name -> leasekeeper.v1.EpochSpan
-	4,  // 8: leasekeeper.peer.v1.Peer.Snapshot:input_type -> leasekeeper.peer.v1.Chunk
-	6,  // 9: leasekeeper.peer.v1.Formation.Hello:input_type -> leasekeeper.peer.v1.HelloRequest
-	9,  // 10: leasekeeper.peer.v1.Formation.Offer:input_type -> leasekeeper.peer.v1.OfferRequest
-	11, // 11: leasekeeper.peer.v1.Formation.Begin:input_type -> leasekeeper.peer.v1.BeginRequest
-	12, // 12: leasekeeper.peer.v1.Formation.Join:input_type -> leasekeeper.peer.v1.JoinRequest
-	14, // 13: leasekeeper.peer.v1.Formation.Gossip:input_type -> leasekeeper.peer.v1.GossipRequest
-	16, // 14: leasekeeper.peer.v1.Formation.Epochs:input_type -> leasekeeper.peer.v1.KnownEpochs
+	3,  // 0: leasekeeper.peer.v1.HelloResponse.self:type_name -> leasekeeper.peer.v1.Candidate
+	3,  // 1: leasekeeper.peer.v1.Plan.nodes:type_name -> leasekeeper.peer.v1.Candidate
+	6,  // 2: leasekeeper.peer.v1.OfferRequest.plan:type_name -> leasekeeper.peer.v1.Plan
+	6,  // 3: leasekeeper.peer.v1.OfferResponse.rival:type_name -> leasekeeper.peer.v1.Plan
+	3,  // 4: leasekeeper.peer.v1.JoinRequest.self:type_name -> leasekeeper.peer.v1.Candidate
+	15, // 5: leasekeeper.peer.v1.GossipRequest.self:type_name -> leasekeeper.v1.NodeAddress
+	15, // 6: leasekeeper.peer.v1.GossipResponse.moved:type_name -> leasekeeper.v1.NodeAddress
+	16, // 7: leasekeeper.peer.v1.KnownEpochs.spans:type_name -> leasekeeper.v1.EpochSpan
+	2,  // 8: leasekeeper.peer.v1.Peer.Snapshot:input_type -> leasekeeper.peer.v1.Chunk
+	4,  // 9: leasekeeper.peer.v1.Formation.Hello:input_type -> leasekeeper.peer.v1.HelloRequest
+	7,  // 10: leasekeeper.peer.v1.Formation.Offer:input_type -> leasekeeper.peer.v1.OfferRequest
+	9,  // 11: leasekeeper.peer.v1.Formation.Begin:input_type -> leasekeeper.peer.v1.BeginRequest
+	10, // 12: leasekeeper.peer.v1.Formation.Join:input_type -> leasekeeper.peer.v1.JoinRequest
+	12, // 13: leasekeeper.peer.v1.Formation.Gossip:input_type -> leasekeeper.peer.v1.GossipRequest
+	14, // 14: leasekeeper.peer.v1.Formation.Epochs:input_type -> leasekeeper.peer.v1.KnownEpochs
 	0,  // 15: leasekeeper.peer.v1.Peer.Snapshot:output_type -> leasekeeper.peer.v1.Done
-	7,  // 16: leasekeeper.peer.v1.Formation.Hello:output_type -> leasekeeper.peer.v1.HelloResponse
-	10, // 17: leasekeeper.peer.v1.Formation.Offer:output_type -> leasekeeper.peer.v1.OfferResponse
+	5,  // 16: leasekeeper.peer.v1.Formation.Hello:output_type -> leasekeeper.peer.v1.HelloResponse
+	8,  // 17: leasekeeper.peer.v1.Formation.Offer:output_type -> leasekeeper.peer.v1.OfferResponse
 	0,  // 18: leasekeeper.peer.v1.Formation.Begin:output_type -> leasekeeper.peer.v1.Done
-	13, // 19: leasekeeper.peer.v1.Formation.Join:output_type -> leasekeeper.peer.v1.JoinResponse
-	15, // 20: leasekeeper.peer.v1.Formation.Gossip:output_type -> leasekeeper.peer.v1.GossipResponse
-	16, // 21: leasekeeper.peer.v1.Formation.Epochs:output_type -> leasekeeper.peer.v1.KnownEpochs
+	11, // 19: leasekeeper.peer.v1.Formation.Join:output_type -> leasekeeper.peer.v1.JoinResponse
+	13, // 20: leasekeeper.peer.v1.Formation.Gossip:output_type -> leasekeeper.peer.v1.GossipResponse
+	14, // 21: leasekeeper.peer.v1.Formation.Epochs:output_type -> leasekeeper.peer.v1.KnownEpochs
 	15, // [15:22] is the sub-list for method output_type
 	8,  // [8:15] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
@@ -1169,7 +1081,7 @@ func file_leasekeeper_peer_v1_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_peer_v1_peer_proto_rawDesc), len(file_leasekeeper_peer_v1_peer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"syscall"
 
@@ -22,10 +23,10 @@ const InsistGreeting = 2
 // Connector opens the socket of a connection.
 type Connector func(ctx context.Context, addr string) (net.Conn, error)
 
-// Dial returns a connection to addr, a host and port. It connects on first use, and
-// insists if it is turned away.
+// Dial returns a connection to addr, a host and port. It connects on first use,
+// insists if it is turned away, and names the release in each call.
 func Dial(addr string, security Security, extra ...grpc.DialOption) (*grpc.ClientConn, error) {
-	return newClient(target{addr: addr, forClient: true}, security, connectClient, extra)
+	return newClient(target{addr: addr, forClient: true}, security, connectClient, append(slices.Clip(extra), grpc.WithPerRPCCredentials(ownRelease{})))
 }
 
 // DialPeer is Dial for a connection between nodes, which connect opens.

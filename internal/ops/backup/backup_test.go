@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/api"
@@ -67,11 +69,15 @@ func once(t *testing.T, ready func() bool, act func()) {
 	}()
 }
 
-// expectOldCommandsRefused calls as the commands of 0.2 and 0.3 do, with no release.
+// asOldCommand calls as the commands of 0.2 and 0.3 do, with no release.
+func (c cluster) asOldCommand(t *testing.T) api.BackupClient {
+	conn := must(grpc.NewClient(c.addrs[0], grpc.WithTransportCredentials(insecure.NewCredentials())))(t)
+	t.Cleanup(func() { conn.Close() })
+	return api.NewBackupClient(conn)
+}
+
 func (c cluster) expectOldCommandsRefused(t *testing.T) {
-	ctx, conn := t.Context(), must(rpc.Dial(c.addrs[0], nil))(t)
-	defer conn.Close()
-	node := api.NewBackupClient(conn)
+	ctx, node := t.Context(), c.asOldCommand(t)
 	// A follower that is still running needs this to learn of revocations.
 	must(node.Describe(ctx, &api.DescribeRequest{AllowCached: true}))(t)
 	_, export := must(node.Export(ctx, &api.ExportRequest{}))(t).Recv()
@@ -116,7 +122,7 @@ func TestARestoreThatIsInterruptedAndRepeated(t *testing.T) {
 		t.Fatal("an interrupted restore succeeded")
 	}
 
-	if _, err := api.NewBackupClient(conn).Load(ctx, &api.Import{}); !strings.Contains(fmt.Sprint(err), "older than the cluster") {
+	if _, err := fresh.asOldCommand(t).Load(ctx, &api.Import{}); !strings.Contains(fmt.Sprint(err), "older than the cluster") {
 		t.Errorf("an earlier release's load got %v", err)
 	}
 	// This is how 0.2's command would open the cluster, with any gaps reading as absent.

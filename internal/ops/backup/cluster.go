@@ -41,7 +41,7 @@ type cluster struct {
 }
 
 func newCluster(opts Options) *cluster {
-	conns := rpc.NewPool(opts.Security, grpc.WithPerRPCCredentials(ownRelease{}))
+	conns := rpc.NewPool(opts.Security)
 	return &cluster{opts: opts, id: opts.cluster, conns: conns, addrs: map[uint32]string{}, silent: map[string]time.Time{}}
 }
 

@@ -131,7 +131,7 @@ func (r restorer) finish(ctx context.Context, v *Verified) (awaited []uint32, er
 		req := &api.FinishShardRequest{Index: uint32(v.shard.Index), Count: uint32(v.shard.Count), Revoked: revokedToProto(v.Revoked)}
 		resp, err := call(ctx, r.cluster, r.anywhere, api.BackupClient.FinishShard, req)
 		if err != nil {
-			return nil, fmt.Errorf("recording that shard %v has finished, which nodes of 0.2 cannot do: %w", v.shard, err)
+			return nil, fmt.Errorf("recording that shard %v has finished: %w", v.shard, err)
 		}
 		if len(resp.Unfinished) > 0 {
 			return resp.Unfinished, nil

@@ -10,6 +10,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
 
 func TestABackupNeverReachesIntoTheFuture(t *testing.T) {
@@ -18,7 +19,7 @@ func TestABackupNeverReachesIntoTheFuture(t *testing.T) {
 		stored = req.Batch.ThenOps[0].GetPut().GetValue()
 		return &api.Response{Result: &api.BatchResult{Succeeded: true, Results: []*api.OpResult{{}}}}, nil
 	}})
-	_, err := s.NoteBackup(metadata.NewIncomingContext(t.Context(), metadata.Pairs(releaseKey, version.Release)), &api.NoteBackupRequest{UnixMilli: time.Now().Add(time.Hour).UnixMilli()})
+	_, err := s.NoteBackup(metadata.NewIncomingContext(t.Context(), metadata.Pairs(rpc.ReleaseKey, version.Release)), &api.NoteBackupRequest{UnixMilli: time.Now().Add(time.Hour).UnixMilli()})
 	if reach, _ := strconv.ParseInt(string(stored), 10, 64); err != nil || reach == 0 || reach > time.Now().UnixMilli() {
 		t.Errorf("it reaches %v: %v", time.UnixMilli(reach), err)
 	}

@@ -84,8 +84,6 @@ func (c *coordinator) newManifest(ctx context.Context) (*Manifest, error) {
 		return nil, err
 	case about.Restoring:
 		return nil, errRestoring
-	case len(about.Members) == 0:
-		return nil, errors.New("the nodes run an earlier version, which cannot make a backup of one instant: upgrade them, or use that version's command")
 	}
 	c.learn(about.Members)
 	c.learnAddrs(about.Members)

@@ -4,15 +4,14 @@ import "tallybrook.example/leasekeeper/internal/base/wire"
 
 // Work is how busy a node is. Every load is in requests a second.
 type Work struct {
-	// Leases leaves out those of system ranges, unless it is from release 0.2.
+	// Leases leaves out those of system ranges.
 	Leases int
 	// Load is the sum over its leases.
 	Load int
 	Forecast
 }
 
-// Forecast is what a node tells a peer so that each can plan for its own failure. It is zero
-// while the cluster may have nodes of release 0.2.
+// Forecast is what a node tells a peer so that each can plan for its own failure.
 type Forecast struct {
 	// Capacity is the Load at which the sender expects to run out of CPU, or zero if it cannot tell.
 	Capacity int

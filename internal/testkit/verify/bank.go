@@ -14,12 +14,8 @@ import (
 // requestsPerTransfer gives the rate of transfers and holds, which come on top of the run's other requests.
 const requestsPerTransfer = 40
 
-// startBank opens the round's accounts, and moves money between them. A cluster
-// that has nodes of an earlier release has no transfers.
+// startBank opens the round's accounts, and moves money between them.
 func (r *round) startBank(ctx context.Context, clients []*client.Client) (err error) {
-	if len(r.opts.Programs) > 0 {
-		return nil
-	}
 	var books []bank.Books
 	for _, kv := range clients {
 		books = append(books, ledger.New(kv))

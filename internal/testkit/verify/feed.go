@@ -37,11 +37,7 @@ type consumer struct {
 	restarts int
 }
 
-// startFeed returns nil for a cluster that has nodes of an earlier release, and so has no feeds.
 func (r *run) startFeed(ctx context.Context) (_ *consumer, err error) {
-	if len(r.opts.Programs) > 0 {
-		return nil, nil
-	}
 	c := &consumer{run: r, shards: 1 + int(r.opts.Rate*r.opts.Duration.Seconds()/requestsPerShard)}
 	if c.kv, err = r.dial(ctx); err != nil {
 		return nil, err
@@ -102,11 +98,8 @@ func (c *consumer) follow(ctx context.Context) error {
 	}
 }
 
-// finish follows the run's last write, and judges the feed. It may be called on nil.
+// finish follows the run's last write, and judges the feed.
 func (c *consumer) finish(ctx context.Context) error {
-	if c == nil {
-		return nil
-	}
 	last, stored, err := c.markAndScan(ctx)
 	if err != nil {
 		return err

@@ -54,11 +54,7 @@ type momentsTally struct {
 	posts    int64
 }
 
-// startContinuous returns nil for a cluster that has nodes of an earlier release.
 func (r *run) startContinuous(ctx context.Context) *continuous {
-	if len(r.opts.Programs) > 0 {
-		return nil
-	}
 	ctx, stop := context.WithCancel(ctx)
 	c := &continuous{run: r, location: filepath.Join(r.dir, "continuous"), stop: stop}
 	for shard := range backupShards {
