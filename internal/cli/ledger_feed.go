@@ -112,12 +112,12 @@ func (f *ledgerFeed) followAt(ctx context.Context, node probed) error {
 	defer silent.Stop()
 	stream, err := api.NewLedgerClient(node.conn).Feed(ctx, f.request)
 	if err != nil {
-		return finalFeedError(node, "", err)
+		return finalFeedError("", err)
 	}
 	for {
 		resp, err := stream.Recv()
 		if err != nil {
-			return finalFeedError(node, strings.Join(stream.Trailer().Get(ledgerapi.ErrorTrailer), ""), err)
+			return finalFeedError(strings.Join(stream.Trailer().Get(ledgerapi.ErrorTrailer), ""), err)
 		}
 		silent.Stop()
 		if err := f.print(resp); err != nil {
@@ -128,7 +128,7 @@ func (f *ledgerFeed) followAt(ctx context.Context, node probed) error {
 }
 
 // finalFeedError returns nil unless every node would end the call in the same way.
-func finalFeedError(node probed, name string, err error) error {
+func finalFeedError(name string, err error) error {
 	message := strings.TrimPrefix(status.Convert(err).Message(), name+": ")
 	switch code := status.Code(err); {
 	case code == codes.PermissionDenied, name != "" && code != codes.Unavailable && code != codes.ResourceExhausted:

@@ -30,7 +30,7 @@ func (p *process) findCluster(ctx context.Context, l *lobby, loss error) (*membe
 	cfg := formation.Config{
 		Self: &peerpb.Candidate{Directory: id.Directory, Addr: p.advertise, Region: id.Region, LatestVersion: uint32(version.Latest)},
 		Join: slices.Clone(p.cfg.Join), Cluster: id.Cluster, Replaces: uint32(id.Replaces),
-		Promise: p.savePlan, Dial: p.endpoint.Stranger, Afresh: p.endpoint.Afresh, Clock: p.cfg.Clock,
+		Promise: p.savePlan, Dial: p.endpoint.Stranger, MayJoin: p.endpoint.CheckFinal, Afresh: p.endpoint.Afresh, Clock: p.cfg.Clock,
 	}
 	phase := "joining its cluster as a new node"
 	var err error
@@ -71,11 +71,6 @@ func (p *process) findCluster(ctx context.Context, l *lobby, loss error) (*membe
 	p.setWaiting(false)
 	if err != nil {
 		return nil, err
-	}
-	// This node's first call would finalize that cluster's upgrade, whatever its other nodes run. A recovery gives no version.
-	if joined := outcome.Joined; joined.GetClusterVersion() != 0 && version.Cluster(joined.ClusterVersion) < version.Oldest {
-		return nil, fmt.Errorf("release %s cannot join a cluster before version %d: decommission node %d, which was listed for it, finalize the upgrade to release %s, and start again",
-			version.Release, version.Oldest, joined.GetNode(), version.Oldest.Release())
 	}
 	if loss != nil {
 		p.log.Warn("setting old data aside", "node", id.Node, "old_files", p.dir.SetAsidePath())

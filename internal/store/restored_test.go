@@ -2,7 +2,6 @@ package store
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -80,26 +79,4 @@ func TestARestoredDiskStartsNoSecondHistoryAndNoHalfWaits(t *testing.T) {
 	if err := c.offer(second, first.urgentSnapshot(first.Replicas.Get(rightHalf).State, second)); err != nil {
 		t.Errorf("the half waits for its parent: %v", err)
 	}
-}
-
-// passLeases has the two nodes hand the range's lease to and fro, until at least count leases have ended.
-func (c *site) passLeases(count int, holder, other *node) {
-	for range (count + 1) / 2 {
-		for _, move := range [][2]*node{{holder, other}, {other, holder}} {
-			move[0].Replicas.Transfer(theRange, move[1].loop.Node, func(error) {})
-			c.await("the transfer", move[1].serving)
-			c.advance(200 * time.Millisecond)
-		}
-	}
-}
-
-// withoutNode returns the next descriptor of from's range, if it removed the other node.
-func withoutNode(from, gone *node) *ranges.Descriptor {
-	return without(*from.Replicas.Get(theRange).State.Desc, gone)
-}
-
-func without(desc ranges.Descriptor, gone *node) *ranges.Descriptor {
-	desc.Generation++
-	desc.Replicas = slices.DeleteFunc(slices.Clone(desc.Replicas), func(r ranges.Replica) bool { return r.Node == gone.loop.Node })
-	return &desc
 }

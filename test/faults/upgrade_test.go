@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -28,6 +29,7 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 		"go back after a crash":            goBackAfterACrash,
 		"crash while floors are raised":    crashWhileFloorsAreRaised,
 		"crash once the version is stored": crashOnceTheVersionIsStored,
+		"migrate trusted disks":            migrateTrustedDisks,
 		"nodes that miss finalizing":       missFinalizing,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -116,6 +118,29 @@ func goBackAfterACrash(t *testing.T, previous string) {
 	}
 	traffic.finish(t)
 	must(u.runCLI("scrub"))(t)
+}
+
+// The power fails under load, so no node can prove its disk, and each log ends in the middle of its work.
+func migrateTrustedDisks(t *testing.T, previous string) {
+	u := upgrading{newClusterWith(t, lab.Options{Nodes: 6, Ranges: 30, Programs: running(previous, allSix...), StartFlags: []string{"--trust-disk"}}), previous}
+	traffic := u.startTraffic(t, "200")
+	check(t, errors.Join(u.Inject(u.ctx, lab.Fault{Kind: lab.PowerLoss, Nodes: allSix}), u.SetProgram(present, allSix...)))
+
+	n := u.Nodes[0]
+	before := fingerprint(t, n.Dir)
+	ctx, cancel := context.WithTimeout(u.ctx, settleTimeout)
+	defer cancel()
+	out, err := exec.CommandContext(ctx, binary, "start", "--dir", n.Dir, "--addr", n.Addr, "--http", n.HTTP, "--region", n.Region).CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "--migrate") || fingerprint(t, n.Dir) != before {
+		t.Fatalf("without the flag the node must change nothing, and it gave %v:\n%s", err, out)
+	}
+
+	u.up(t, lab.Options{Dir: u.Dir(), StartFlags: []string{"--migrate"}})
+	u.awaitWhole(t)
+	u.finalize(t)
+	traffic.finish(t)
+	must(u.runCLI("scrub"))(t)
+	expectNothingSetAside(t, u.Nodes...)
 }
 
 // identityHas reports whether a node's identity file has the text.

@@ -66,7 +66,9 @@ type Config struct {
 	// Dial returns a connection that is kept, and Afresh one that lasts for one call.
 	Dial   func(addr string) (grpc.ClientConnInterface, error)
 	Afresh func(addr string) grpc.ClientConnInterface
-	Clock  clock.Clock
+	// MayJoin, if set, says why the cluster of the member at addr must not be joined yet.
+	MayJoin func(ctx context.Context, addr string) error
+	Clock   clock.Clock
 	// Held is told, now and then, why Wait cannot enter a cluster that it has found.
 	Held func(why error)
 }

@@ -66,6 +66,9 @@ func (n *Node) Wait(ctx context.Context) (Outcome, error) {
 		}
 		member, err := n.choose(len(leads))
 		if member != nil {
+			err = n.mayJoin(joining, member.Self.GetAddr())
+		}
+		if member != nil && err == nil {
 			var joined *peerpb.JoinResponse
 			joined, err = call(joining, n, member.Self.GetAddr(), writeTimeout, peerpb.FormationClient.Join,
 				&peerpb.JoinRequest{
@@ -85,6 +88,15 @@ func (n *Node) Wait(ctx context.Context) (Outcome, error) {
 			complain.Do(func() { n.cfg.Held(err) })
 		}
 	}
+}
+
+func (n *Node) mayJoin(ctx context.Context, member string) error {
+	if n.cfg.MayJoin == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	return n.cfg.MayJoin(ctx, member)
 }
 
 // Candidate returns the name and address under which the directory asks for a place.

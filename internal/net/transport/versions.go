@@ -1,12 +1,18 @@
 package transport
 
 import (
+	"context"
+	"fmt"
+	"strings"
+
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/net/peerpb"
 )
 
 // versions is the range of cluster versions that a node speaks. Two nodes talk only if
@@ -78,4 +84,23 @@ func (s versionedStream) RecvMsg(m any) error {
 		return err
 	}
 	return s.endpoint.speaks().admit(s.caller)
+}
+
+// CheckFinal returns an error unless the member at addr has shut out the versions that this program does not speak.
+// This node's first call as a member would otherwise finalize that cluster's upgrade, whatever its other nodes run.
+func (e *Endpoint) CheckFinal(ctx context.Context, addr string) error {
+	conn, err := e.Stranger(addr)
+	if err != nil {
+		return err
+	}
+	var header metadata.MD
+	if _, err := peerpb.NewFormationClient(conn).Hello(ctx, &peerpb.HelloRequest{}, grpc.Header(&header)); err != nil {
+		return fmt.Errorf("through %s: %s", addr, status.Convert(err).Message())
+	}
+	r := wire.NewReader([]byte(strings.Join(header.Get(versionsKey), "")))
+	if theirs := readVersions(&r); theirs.oldest < supported.oldest {
+		return fmt.Errorf("the cluster of %s is at version %d, and release %s needs version %d: run 'leasekeeper upgrade finalize' of release %s first",
+			addr, theirs.oldest, version.Release, supported.oldest, supported.oldest.Release())
+	}
+	return nil
 }

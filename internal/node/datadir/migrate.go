@@ -32,9 +32,9 @@ func TrustedDisks(fsys vfs.FS, logPath string) bool {
 func CheckRolling(fsys vfs.FS, path string) error {
 	d := &Dir{fs: fsys, path: path}
 	const migrate = "Stop every node of the cluster, and then start each with --migrate"
-	// Open reports whatever is wrong with the identity.
-	switch id, err := d.readIdentity(); {
-	case err != nil || id.Cluster == "":
+	id, _ := d.readIdentity() // Open reports whatever is wrong with it.
+	switch {
+	case id.Cluster == "":
 		return nil
 	case id.Stage.Active < version.Oldest:
 		return fmt.Errorf("data directory %s is of a cluster at version %d or earlier, and a rolling upgrade needs version %d. It is unchanged. "+
