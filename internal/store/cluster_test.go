@@ -97,9 +97,10 @@ func (c *cluster) addNode(id ranges.NodeID, v version.Cluster, first replica.Sta
 		w.SaveProgress(&first)
 	}
 	c.must(w.Commit())
+	_, isTest := c.t.(*testing.T)
 	n.Store, err = New(loop.Config{
 		Node: id, Process: 1, Incarnation: proof.NewIncarnation(uint64(id)<<8, true), FS: fs, LogDir: "log", Engine: engine,
-		Clock: c, Network: n, Workers: n, Logger: slog.New(slog.DiscardHandler), Version: version.NewGate(v),
+		Clock: c, Network: n, Workers: n, Logger: slog.New(slog.DiscardHandler), Version: version.NewGate(v), Audit: isTest,
 	})
 	c.must(err)
 	c.t.Cleanup(func() {

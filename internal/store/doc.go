@@ -9,7 +9,7 @@
 //
 // This package only wires the parts together and sets the order of a turn. Each part
 // imports only those before it in this list, and reaches later ones through hooks:
-// stats, loop, peer, participant, serve, apply, replicas, cuts, lifecycle, repair, checkpoint,
+// stats, loop, peer, participant, serve, apply, rows, replicas, cuts, lifecycle, repair, checkpoint,
 // rebuild and monitor.
 //
 // A method that takes a callback or a context, or whose name begins with Set, is for

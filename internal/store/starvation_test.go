@@ -4,11 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/support"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
-	"tallybrook.example/leasekeeper/internal/store/loop"
 	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
@@ -33,30 +31,6 @@ func TestPromisesThatLapseWithNoElectionCostNoRenewal(t *testing.T) {
 	c.await("the holder to serve again", holder.serving)
 	if extra := holder.loop.Counters.RenewalEntries - renewals; extra != 0 || holder.loop.Counters.Acquisitions != 1 {
 		t.Errorf("the lapse cost %d renewals and %d acquisitions", extra, holder.loop.Counters.Acquisitions-1)
-	}
-}
-
-func TestAMinorityThatIsShortOfCPUFetchesInTurn(t *testing.T) {
-	c := newCrowd(t, 400)
-	minority := c.nodes[3:]
-	fetched, atOnce, most := map[ranges.ID]bool{}, 0, 0
-	minority[0].Peers.Hooks.Dispatch = func(m *consensus.Message, from *peer.Link) {
-		if m.Kind == consensus.Fetch {
-			fetched[m.Range] = true
-			atOnce++
-		}
-		minority[0].dispatch(m, from)
-	}
-	for _, n := range c.nodes[:3] {
-		n.deaf, n.muted = true, true
-	}
-	minority[1].loop.Pulse.Round = loop.MaxRound
-	for range 3 * time.Second / step {
-		c.advance(step)
-		most, atOnce = max(most, atOnce), 0
-	}
-	if len(fetched) != c.ranges || most > c.ranges/2 {
-		t.Errorf("%d of %d replicas fetched, and %d at once", len(fetched), c.ranges, most)
 	}
 }
 

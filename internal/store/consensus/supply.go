@@ -3,6 +3,7 @@ package consensus
 import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 	"tallybrook.example/leasekeeper/internal/store/raft"
 )
@@ -24,6 +25,15 @@ func (g *Group) fetchAfter(from ranges.ReplicaID, agreed uint64) {
 		Range: g.key.Range, Kind: Fetch, From: g.key.Replica, To: from, Term: g.standing.Term, Priority: Urgent,
 		index: end.Index, logTerm: end.Term, commit: max(agreed, g.node.Commit()),
 	})
+}
+
+// End returns the position of the log's last entry.
+func (g *Group) End() replica.Position { return g.node.Last() }
+
+// Level reports whether m is a Fetch or a Supply which shows that its sender's log ends where this
+// one does, and has committed as far. Neither then has anything to give the other.
+func (g *Group) Level(m *Message) bool {
+	return (m.Kind == Fetch && m.position() == g.End() || m.Kind == Supply && m.end == g.End()) && m.commit == g.node.Commit()
 }
 
 // AnswerFetch supplies what it can from memory. Otherwise it returns a load, which the caller runs on

@@ -72,6 +72,9 @@ type Config struct {
 	Scheduler admission.Scheduler
 	// RequestMemory is the budget for requests and responses, or zero for the largest.
 	RequestMemory int64
+	// Audit has every decision that the keeper shares or skips checked by a review, and panics on a difference.
+	// That costs more than sharing saves, so it is for tests. See journal/cohorts.md.
+	Audit bool
 	// Retention is zero for the defaults. Extended.Bytes and Age may be given alone.
 	Retention Retention
 	// Copied means that the directory may be an old copy, so the node takes no part

@@ -81,7 +81,7 @@ func (s *Set) gaugeCapacity() {
 // chooseHeirs has the planner revise the heirs of the node's leases, and renews the busiest of those that get new ones.
 func (s *Set) chooseHeirs() {
 	var leases []balance.Lease
-	for r := range s.roster.ledBy(s.Loop.Node) {
+	for r := range s.rows.LedBy(s.Loop.Node) {
 		if r.Holding() {
 			if t := r.LeaderState; r.rate() > 0 || t.heirs != (lease.Heirs{}) {
 				leases = append(leases, balance.Lease{Desc: r.State.Desc, Preferred: s.placement.Preferred(r.State.Desc), Load: t.counted, Heirs: t.heirs})
@@ -96,7 +96,7 @@ func (s *Set) chooseHeirs() {
 			if r.LeaderState.heirs = l.Heirs; hastened < promptHeirs {
 				hastened++
 				r.LeaderState.renewAt = min(r.LeaderState.renewAt, s.Loop.Now.Mono)
-				r.Poke()
+				r.remind()
 			}
 		}
 	}

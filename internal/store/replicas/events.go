@@ -8,6 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/support"
 	"tallybrook.example/leasekeeper/internal/store/peer"
+	"tallybrook.example/leasekeeper/internal/store/rows"
 )
 
 // AnyRange implements peer.Replicas.
@@ -34,13 +35,13 @@ func (s *Set) Vetted() {
 
 // PeersChanged implements peer.Replicas.
 func (s *Set) PeersChanged(changes []peer.Change) {
-	concerned := []ranges.NodeID{s.Loop.Node, unsettled}
-	for _, c := range changes {
-		if c.Turned {
-			concerned = append(concerned, c.Node)
+	leaders, peers := []ranges.NodeID{s.Loop.Node, rows.NoLeader}, make([]ranges.NodeID, len(changes))
+	for i, c := range changes {
+		if peers[i] = c.Node; c.Turned {
+			leaders = append(leaders, c.Node)
 		}
 	}
-	for r := range s.roster.ledBy(concerned...) {
+	for r := range s.rows.Concerned(leaders, peers) {
 		r.hear(changes)
 	}
 }
@@ -54,12 +55,13 @@ func (r *Replica) hear(changes []peer.Change) {
 		case r.Holding() && !r.Set.Peers.Reaches(c.Node) && !c.Returned && r.Serving() && r.HearsQuorum():
 			// It can do without that peer, and the peer's own ranges are waiting for this turn to end.
 		case r.LeaderState != nil:
-			r.Poke()
+			r.remind()
 			if shared && c.Returned {
 				r.repair(member.ID)
 			}
 		case !c.Turned || r.Keeping.awaitsCampaign():
 		case r.Keeping.Reason != keeper.Following || r.Leader().Node == c.Node:
+			r.forgetLevels()
 			r.Poke()
 		}
 	}
@@ -70,6 +72,9 @@ func (s *Set) PeerRestarted(node ranges.NodeID) {
 	for _, e := range s.Index.Current {
 		if e.Replica.Leader().Node == node {
 			e.Replica.Group.ForgetLeader()
+		}
+		if _, shared := e.Desc.On(node); shared {
+			e.Replica.forgetLevels()
 		}
 	}
 }
@@ -102,9 +107,9 @@ func (s *Set) Excepted(node ranges.NodeID, id ranges.ID, term uint64) {
 
 // StreakChanged implements peer.Replicas.
 func (s *Set) StreakChanged() {
-	for r := range s.roster.ledBy(s.Loop.Node) {
+	for r := range s.rows.LedBy(s.Loop.Node) {
 		if r.Holding() {
-			r.Poke()
+			r.remind()
 		}
 	}
 }

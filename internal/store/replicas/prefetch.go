@@ -5,9 +5,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
-// maxPrefetchedDue is more replicas than are due on a usual tick, and about as many as a core's own caches hold.
-const maxPrefetchedDue = 192
-
 // prefetch fetches what a message, a proposal or a look by the keeper usually touches.
 func (r *Replica) prefetch(depth prefetch.Depth) {
 	if depth == 0 {
@@ -33,12 +30,6 @@ func (s *Set) PrefetchReceivers(messages []consensus.Message) {
 		}
 	}
 	prefetch.All(receivers, (*Replica).prefetch)
-}
-
-// prefetchDue fetches the replicas that the keeper is about to look at.
-func (s *Set) prefetchDue() {
-	due := s.schedule.user.AppendDue(make([]*Replica, 0, maxPrefetchedDue), s.Loop.Now.Mono)
-	prefetch.All(due, (*Replica).prefetch)
 }
 
 // prefetchWatched fetches the next few leaders whose followers are due to be checked.

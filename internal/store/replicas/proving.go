@@ -189,6 +189,13 @@ func (r *Replica) missingNames() (names []proof.Name) {
 	return names
 }
 
+// lacksNames reports whether missingNames would return any, if every member's node were heard.
+func (r *Replica) lacksNames() bool {
+	return slices.ContainsFunc(r.State.Desc.Replicas, func(member ranges.Replica) bool {
+		return r.State.Roll.Lacks(member, r.Set.Peers.ClaimOf(member.Node).Incarnation, r.proving.pending)
+	})
+}
+
 // proposeNames logs c, which renews the lease or does nothing, with the given names.
 func (r *Replica) proposeNames(c *replica.Command, names []proof.Name, priority consensus.Priority) {
 	c.Kind, c.Names, c.SavedFirst = replica.Prove, names, true

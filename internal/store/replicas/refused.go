@@ -15,7 +15,6 @@ const (
 	otherCampaigns
 	balancingMoves
 	otherMoves
-	fetches
 	queueCount
 )
 

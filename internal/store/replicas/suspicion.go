@@ -9,6 +9,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 	"tallybrook.example/leasekeeper/internal/store/peer"
+	"tallybrook.example/leasekeeper/internal/store/rows"
 )
 
 // unevenFor is how long before a leader's last frame its entries may have reached only some followers.
@@ -32,7 +33,7 @@ func (s *Set) prepareToReplace(leader *peer.Link) {
 	if s.Loop.Failover != nil && leader.Latest.Work.Load > 0 {
 		s.Loop.Failover()
 	}
-	for r := range s.roster.ledBy(leader.Node, unsettled) {
+	for r := range s.rows.LedBy(leader.Node, rows.NoLeader) {
 		if first := r.Keeping.firstInLine; first != 0 && r.Member(first).Node == leader.Node {
 			r.Poke() // The next in line need not wait for a successor that has itself gone quiet.
 		}

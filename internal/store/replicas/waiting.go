@@ -1,12 +1,14 @@
 package replicas
 
 import (
+	"iter"
 	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
+	"tallybrook.example/leasekeeper/internal/store/rows"
 	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
@@ -19,26 +21,27 @@ type waitList struct {
 	at     clock.Mono
 }
 
-func (w *waitList) refresh(replicas Entries, now clock.Mono) []stats.Waiting {
+func (w *waitList) refresh(replicas iter.Seq[*Replica], now clock.Mono) []stats.Waiting {
 	if now.Sub(w.at) < waitListEvery {
 		return w.ranges
 	}
 	w.ranges, w.at = nil, now
-	for _, e := range replicas {
-		if e.Replica.awaitsProof() {
-			w.ranges = append(w.ranges, e.Replica.describeWait())
+	for r := range replicas {
+		if r.awaitsProof() {
+			w.ranges = append(w.ranges, r.describeWait())
 		}
 	}
 	w.ranges = slices.Clip(w.ranges)
 	return w.ranges
 }
 
+// mayAwaitProof rules out most replicas cheaply, since the keeper looks again whenever a voter comes or goes.
+func (r *Replica) mayAwaitProof() bool {
+	return r.Keeping.Reason == keeper.AwaitingProof || r.Keeping.Campaigns >= fruitlessCampaigns || len(r.stragglers()) > 0
+}
+
 func (r *Replica) awaitsProof() bool {
-	// The keeper looks again whenever a voter comes or goes, so it rules out most replicas cheaply.
-	if r.Keeping.Reason != keeper.AwaitingProof && r.Keeping.Campaigns < fruitlessCampaigns && len(r.stragglers()) == 0 {
-		return false
-	}
-	return r.State.Desc.Majority(r.mayVote) && !r.Doubts().Quorum(r.State.Desc, r.mayVote)
+	return r.mayAwaitProof() && r.State.Desc.Majority(r.mayVote) && !r.Doubts().Quorum(r.State.Desc, r.mayVote)
 }
 
 func (r *Replica) describeWait() stats.Waiting {
@@ -68,5 +71,5 @@ func (r *Replica) UnprovedVoters() (nodes []uint32) {
 
 // AwaitingProof lists the ranges that wait for proof. The result must not be changed.
 func (s *Set) AwaitingProof() []stats.Waiting {
-	return s.waitList.refresh(s.Index.Current, s.Loop.Now.Mono)
+	return s.waitList.refresh(s.rows.With(rows.Unsettled), s.Loop.Now.Mono)
 }

@@ -103,6 +103,8 @@ type Counters struct {
 	Splits, Checkpoints                                uint64
 	SnapshotsSent, FailedSnapshots, SnapshotsInstalled uint64
 	Frames, FrameBytes, BadFrames                      uint64
+	// Reviews counts the decisions that the keeper has made for one replica by itself.
+	Reviews uint64
 	// DamageFound counts the replicas that were found damaged, and Refills those repaired.
 	// Mismatches counts the comparisons in which replicas differed.
 	DamageFound, Refills, Mismatches uint64

@@ -80,7 +80,7 @@ func (m *machine) start() {
 		Node: m.node, Process: m.disk.process, FS: disk.Observe(m.disk.log, p.beforeSync), LogDir: logDir, Engine: p.engine,
 		History: p.history,
 		Clock:   p, Machine: clock.Machine(m.index + 1), Network: p, Workers: p, Scheduler: p, Logger: slog.New(logHandler{m}), Retention: m.layout.retention(), Copied: m.disk.copied,
-		Version: m.gate, Incarnation: m.marker.incarnation, CPU: p.readCPU,
+		Version: m.gate, Incarnation: m.marker.incarnation, CPU: p.readCPU, Audit: true,
 	})
 	if err != nil {
 		violated(0, "%v cannot start: %v", m, errors.Join(err, p.engine.Close()))

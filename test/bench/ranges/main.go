@@ -99,7 +99,9 @@ func profile(ctx context.Context, phase string, nodes []lab.Node, length time.Du
 	for _, n := range nodes {
 		if *profiles != "" {
 			url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%.0f", n.HTTP, length.Seconds())
-			all.Go(func() error { return download(ctx, url, filepath.Join(*profiles, fmt.Sprintf("%s-n%d.pprof", phase, n.ID))) })
+			all.Go(func() error {
+				return download(ctx, url, filepath.Join(*profiles, fmt.Sprintf("%s-n%d.pprof", phase, n.ID)))
+			})
 		}
 	}
 	return all.Wait

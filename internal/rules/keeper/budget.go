@@ -2,108 +2,11 @@ package keeper
 
 import (
 	"cmp"
-	"container/heap"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 )
-
-// Agenda orders replicas by when they next need a decision, so that the keeper
-// never scans those that do not.
-type Agenda[T Scheduled] struct {
-	items items[T]
-}
-
-// Scheduled is anything with a Slot of its own.
-type Scheduled interface {
-	Slot() *Slot
-}
-
-// Slot is one replica's place on an Agenda.
-type Slot struct {
-	// place is one more than the index in the heap, and zero when not on it.
-	place int
-}
-
-// Set moves item to the given time. clock.Never takes it off the agenda.
-func (a *Agenda[T]) Set(item T, due clock.Mono) {
-	switch slot := item.Slot(); {
-	case slot.place == 0 && due == clock.Never:
-	case slot.place == 0:
-		a.items = append(a.items, appointment[T]{due, slot, item})
-		slot.place = len(a.items)
-		heap.Fix(&a.items, slot.place-1)
-	case due == clock.Never:
-		heap.Remove(&a.items, slot.place-1)
-	default:
-		a.items[slot.place-1].due = due
-		heap.Fix(&a.items, slot.place-1)
-	}
-}
-
-// Hasten is Set, unless item is due sooner already. One that is overdue keeps its place in line.
-func (a *Agenda[T]) Hasten(item T, due clock.Mono) {
-	if place := item.Slot().place; place == 0 || due < a.items[place-1].due {
-		a.Set(item, due)
-	}
-}
-
-// Next returns when the first item is due.
-func (a *Agenda[T]) Next() clock.Mono {
-	if len(a.items) == 0 {
-		return clock.Never
-	}
-	return a.items[0].due
-}
-
-// Take removes and returns the first item, which must exist.
-func (a *Agenda[T]) Take() T {
-	first := a.items[0].item
-	heap.Remove(&a.items, 0)
-	return first
-}
-
-// AppendDue appends the items that are due by now, in no order, until list is at its capacity.
-// They stay on the agenda.
-func (a *Agenda[T]) AppendDue(list []T, now clock.Mono) []T { return a.items.appendDue(list, 0, now) }
-
-// appointment keeps the time in the heap itself. Reading it from each item on the way
-// would be a cache miss at every step.
-type appointment[T any] struct {
-	due  clock.Mono
-	slot *Slot
-	item T
-}
-
-// items is a heap. Push and Pop pass nothing, since that would allocate.
-type items[T any] []appointment[T]
-
-func (h items[T]) Len() int           { return len(h) }
-func (h items[T]) Less(i, j int) bool { return h[i].due < h[j].due }
-
-func (h items[T]) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].slot.place, h[j].slot.place = i+1, j+1
-}
-
-// appendDue searches the part of the heap that is under i.
-func (h items[T]) appendDue(list []T, i int, now clock.Mono) []T {
-	if i >= len(h) || h[i].due > now || len(list) == cap(list) {
-		return list
-	}
-	list = h.appendDue(append(list, h[i].item), 2*i+1, now)
-	return h.appendDue(list, 2*i+2, now)
-}
-
-func (h *items[T]) Push(any) { panic("keeper: Set adds to the agenda by itself") }
-
-func (h *items[T]) Pop() any {
-	last := len(*h) - 1
-	(*h)[last].slot.place = 0
-	(*h)[last], *h = appointment[T]{}, (*h)[:last]
-	return nil
-}
 
 // Urgency places a decision among those that are due at once.
 type Urgency struct {

@@ -1,57 +1,11 @@
 package keeper
 
 import (
-	"slices"
 	"testing"
 	"time"
 
-	"pgregory.net/rapid"
-
-	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 )
-
-type item struct {
-	slot  Slot
-	index int
-}
-
-func (i *item) Slot() *Slot { return &i.slot }
-
-func TestAgendaGivesTheEarliest(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
-		var agenda Agenda[*item]
-		var all [8]item
-		due := slices.Repeat([]clock.Mono{clock.Never}, len(all))
-		t.Repeat(map[string]func(*rapid.T){
-			"set": func(t *rapid.T) {
-				i := rapid.IntRange(0, len(all)-1).Draw(t, "item")
-				all[i].index, due[i] = i, rapid.SampledFrom([]clock.Mono{1, 2, 3, 4, 5, clock.Never}).Draw(t, "due")
-				agenda.Set(&all[i], due[i])
-			},
-			"hasten": func(t *rapid.T) {
-				i, to := rapid.IntRange(0, len(all)-1).Draw(t, "item"), clock.Mono(rapid.IntRange(1, 5).Draw(t, "due"))
-				all[i].index, due[i] = i, min(due[i], to)
-				agenda.Hasten(&all[i], to)
-			},
-			"take": func(t *rapid.T) {
-				if agenda.Next() == clock.Never {
-					t.Skip()
-				}
-				i := agenda.Take().index
-				if due[i] != slices.Min(due) {
-					t.Fatalf("took item %d of %v", i, due)
-				}
-				due[i] = clock.Never
-			},
-			"": func(t *rapid.T) {
-				if agenda.Next() != slices.Min(due) {
-					t.Fatalf("the next of %v is at %d", due, agenda.Next())
-				}
-			},
-		})
-	})
-}
 
 func TestUrgency(t *testing.T) {
 	order := []Urgency{

@@ -1,0 +1,194 @@
+// Package rows keeps what the keeper needs of every replica in flat columns, so that it can find the
+// few that are due, or that a peer's change concerns, without touching the others. Each of those
+// would be a cache miss or three, whereas a column of 6,667 is scanned in microseconds.
+//
+// A Table belongs to one goroutine. It decides nothing, and knows nothing of its rows' owners.
+package rows
+
+import (
+	"iter"
+	"slices"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+)
+
+// Row is one replica's place in a table, from Add until Remove. The zero Row is that of a replica
+// that has none. Whatever is set for it has no effect.
+type Row uint32
+
+// Stance says which of a replica's decisions can be made without a review of it.
+type Stance uint8
+
+const (
+	// Unsettled replicas get a review whenever they are due.
+	Unsettled Stance = iota
+	// Holding is a sound holder of a user range, whose members are all proved. Its cohort decides for it.
+	Holding
+	// Following is a follower of a healthy leader. Each extension of the lease puts its deadline off.
+	Following
+	// Stranded is a follower that hears no majority, and whose log is level with those of the
+	// voters that it does hear. It has no deadline.
+	Stranded
+	// unused marks a row that Add may give out again.
+	unused
+)
+
+// NoLeader is the leader of a follower that is doing anything but following a healthy one.
+const NoLeader ranges.NodeID = 0
+
+// Table has a row for each of a node's replicas, which are of type T.
+type Table[T any] struct {
+	// These are the columns.
+	due    []clock.Mono
+	stance []Stance
+	leader []ranges.NodeID
+	cohort []cohortID
+	owner  []T
+
+	free []Row
+	// earliest is no later than any row's deadline.
+	earliest clock.Mono
+	// resume is the first row that the last TakeDue had no room for.
+	resume  int
+	cohorts cohorts
+}
+
+// NewTable returns an empty table for the given node.
+func NewTable[T any](node ranges.NodeID) *Table[T] {
+	t := &Table[T]{earliest: clock.Never, cohorts: cohorts{node: node, byKey: map[string]cohortID{}}}
+	t.grow()
+	return t
+}
+
+func (t *Table[T]) grow() Row {
+	t.due, t.stance, t.leader = append(t.due, clock.Never), append(t.stance, unused), append(t.leader, NoLeader)
+	t.cohort, t.owner = append(t.cohort, 0), append(t.owner, *new(T))
+	return Row(len(t.due) - 1)
+}
+
+// Add returns an unsettled row with no deadline. preferred lists the regions where the range's lease belongs.
+func (t *Table[T]) Add(owner T, desc *ranges.Descriptor, preferred []string) Row {
+	if len(t.free) == 0 {
+		t.free = append(t.free, t.grow())
+	}
+	row := t.free[len(t.free)-1]
+	t.free = t.free[:len(t.free)-1]
+	t.owner[row], t.stance[row], t.cohort[row] = owner, Unsettled, t.cohorts.join(desc, preferred)
+	return row
+}
+
+// Remove gives the row up. Its owner must go on with the zero Row.
+func (t *Table[T]) Remove(row Row) {
+	if row != 0 {
+		t.cohorts.leave(t.cohort[row])
+		t.owner[row], t.stance[row], t.due[row], t.leader[row] = *new(T), unused, clock.Never, NoLeader
+		t.free = append(t.free, row)
+	}
+}
+
+// Regroup follows a change in the range's members, or in where its lease belongs.
+func (t *Table[T]) Regroup(row Row, desc *ranges.Descriptor, preferred []string) {
+	if row != 0 {
+		was := t.cohort[row]
+		t.cohort[row] = t.cohorts.join(desc, preferred)
+		t.cohorts.leave(was)
+	}
+}
+
+// Cohort returns that of a row which is not the zero Row.
+func (t *Table[T]) Cohort(row Row) *Cohort { return t.cohorts.all[t.cohort[row]] }
+
+// Stance returns the one that was last set. That of the zero Row is none of the named ones.
+func (t *Table[T]) Stance(row Row) Stance { return t.stance[row] }
+
+// Set replaces the row's stance and its deadline, which may be clock.Never.
+func (t *Table[T]) Set(row Row, stance Stance, due clock.Mono) {
+	if row != 0 {
+		t.stance[row], t.due[row], t.earliest = stance, due, min(t.earliest, due)
+	}
+}
+
+// Hasten sets the row's stance, and has it due by the given time.
+func (t *Table[T]) Hasten(row Row, stance Stance, due clock.Mono) {
+	t.Set(row, stance, min(t.due[row], due))
+}
+
+// Postpone has the row due no sooner than the given time.
+func (t *Table[T]) Postpone(row Row, due clock.Mono) { t.due[row] = max(t.due[row], due) }
+
+// SetLeader says which node leads the row's range, which may be this one.
+func (t *Table[T]) SetLeader(row Row, leader ranges.NodeID) {
+	if row != 0 {
+		t.leader[row] = leader
+	}
+}
+
+// Next returns a time before which no row is due.
+func (t *Table[T]) Next() clock.Mono { return t.earliest }
+
+// TakeDue appends the owners of the rows that are due by now, and clears their deadlines. It takes all
+// system ranges and up to room others. The next call begins with those that it has left.
+func (t *Table[T]) TakeDue(list []T, now clock.Mono, room int) []T {
+	if t.earliest > now {
+		return list
+	}
+	earliest, start, full := clock.Never, t.resume, false
+	t.resume = 0
+	for _, part := range [...][2]int{{start, len(t.due)}, {0, start}} {
+		for i, due := range t.due[part[0]:part[1]] {
+			if due > now {
+				earliest = min(earliest, due)
+				continue
+			}
+			switch row := Row(part[0] + i); {
+			case t.Cohort(row).Desc.System():
+			case room > 0:
+				room--
+			case !full:
+				t.resume, full = int(row), true
+				fallthrough
+			default:
+				earliest = min(earliest, due)
+				continue
+			}
+			t.due[part[0]+i], list = clock.Never, append(list, t.owner[part[0]+i])
+		}
+	}
+	t.earliest = earliest
+	return list
+}
+
+// LedBy yields the owners of the rows that are listed under any of the nodes.
+func (t *Table[T]) LedBy(nodes ...ranges.NodeID) iter.Seq[T] {
+	return t.where(func(row int) bool { return slices.Contains(nodes, t.leader[row]) })
+}
+
+// Concerned is LedBy, less the Holding rows whose cohorts have no replica on any of the peers.
+func (t *Table[T]) Concerned(leaders, peers []ranges.NodeID) iter.Seq[T] {
+	shared := t.cohorts.sharedWith(peers)
+	return t.where(func(row int) bool {
+		return slices.Contains(leaders, t.leader[row]) && (t.stance[row] != Holding || shared[t.cohort[row]])
+	})
+}
+
+// With yields the owners of the rows that have the stance.
+func (t *Table[T]) With(stance Stance) iter.Seq[T] {
+	return t.where(func(row int) bool { return t.stance[row] == stance })
+}
+
+// where lets its caller set anything meanwhile, but not add or regroup a row.
+func (t *Table[T]) where(test func(row int) bool) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		for row, stance := range t.stance {
+			if stance != unused && test(row) && !yield(t.owner[row]) {
+				return
+			}
+		}
+	}
+}
+
+// AnyCohort reports whether some cohort passes the test.
+func (t *Table[T]) AnyCohort(test func(*Cohort) bool) bool {
+	return slices.ContainsFunc(t.cohorts.all, func(c *Cohort) bool { return c != nil && test(c) })
+}
