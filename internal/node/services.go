@@ -85,11 +85,13 @@ func (m *member) addresses() (addrs []string) {
 func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	s := m.transport.NewServers(m.store)
 	forUsers := server.New(server.Config{
-		Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.Server.SampleClock, Router: m.router, Locate: m.directory.Locate, Closed: m.closed,
+		Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.Server.SampleClock, Timeout: m.store.Peers.Heartbeats.Timeout,
+		Router: m.router, Locate: m.directory.Locate, Closed: m.closed,
 		Guard: m.guard, Signer: m.signer(), Version: m.version,
 	})
 	forNodes := server.New(server.Config{
-		Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.Server.SampleClock, Router: m.router, Locate: m.directory.Known,
+		Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.Server.SampleClock, Timeout: m.store.Peers.Heartbeats.Timeout,
+		Router: m.router, Locate: m.directory.Known,
 		System: true, Version: m.version,
 	})
 	local := admin.NewLocal(m.id.Node, m.shown(), m.tracker.View)

@@ -5,7 +5,6 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/store/loop"
-	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
 func (n *node) syncing() bool { return len(n.jobs[loop.LogLane]) > 0 }
@@ -29,7 +28,7 @@ func TestAStalledSyncSendsClientsAway(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
 	holder.stalled[loop.LogLane] = true
 	c.await("a sync", holder.syncing)
-	c.advance(peer.StalledSync)
+	c.advance(holder.Peers.StalledSync())
 	if holder.Peers.Working() {
 		t.Error("it says that it works")
 	}

@@ -43,14 +43,17 @@ const (
 	unset Feature = iota
 	// LedgerOps lets leaseholders evaluate the ledger's calls, and store a key's writer with it.
 	LedgerOps
+	// ShortTimeouts lets a busy node ask for timeouts and promises of under 250 ms.
+	ShortTimeouts
 )
 
 var features = [...]struct {
 	name  string
 	least Cluster
 }{
-	unset:     {"an unnamed feature", Latest},
-	LedgerOps: {"the ledger's own operations", V5},
+	unset:         {"an unnamed feature", Latest},
+	LedgerOps:     {"the ledger's own operations", V5},
+	ShortTimeouts: {"short timeouts", V5},
 }
 
 func (f Feature) String() string { return features[f].name }

@@ -110,7 +110,7 @@ func (r *Router) refused(a *attempt, refusal *api.Error, now clock.Mono) {
 		if refusal.Code == api.Code_CODE_NOT_HOLDER {
 			c.redirect = ranges.NodeID(refusal.Holder)
 			// A request that was parked until the range had a holder has paused for long enough.
-			if c.redirect != 0 && now.Sub(a.at) > silence/2 {
+			if c.redirect != 0 && now.Sub(a.at) > a.dest.patience()/2 {
 				c.retries = min(c.retries, promptRetries-1)
 			}
 		}

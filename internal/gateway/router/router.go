@@ -2,9 +2,9 @@
 //
 // It caches routes, batches requests on one stream for each node, and retries until the
 // request's context ends. Every attempt of a write carries the same ID. It leaves a node that
-// is silent for 250 ms or says that it has stalled, and goes through another replica until
-// that node is heard again. An answer to any attempt counts, however late, so leaving a node
-// that was only slow loses nothing.
+// is silent for 250 ms, or for less if its peers would replace it sooner, or that says that it has stalled.
+// It goes through another replica until that node is heard again. An answer to any attempt counts,
+// however late, so leaving a node that was only slow loses nothing.
 //
 // A node is sent no more than its window allows. The rest of a backlog waits here, oldest first.
 package router

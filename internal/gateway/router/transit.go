@@ -64,8 +64,8 @@ func (t *transit) hear() {
 	}
 }
 
-// check is a sweep's work, for a node that has owed a frame since the given time.
-func (t *transit) check(owed, now clock.Mono) {
+// check is a sweep's work, for a node that has owed a frame since the given time, and may do so for patience.
+func (t *transit) check(owed, now clock.Mono, patience time.Duration) {
 	if t.meter == nil {
 		return
 	}
@@ -77,7 +77,7 @@ func (t *transit) check(owed, now clock.Mono) {
 		moving = moving || t.left < left && left < t.long[0].end
 		t.left = left
 	}
-	if moving && now.Sub(owed) >= slowFrame {
+	if moving && now.Sub(owed) >= min(slowFrame, patience/2) {
 		t.moved = now
 	}
 }

@@ -35,19 +35,60 @@ func TestTimeoutFollowsLateness(t *testing.T) {
 		gap, since time.Duration
 		want       time.Duration
 	}{
-		{"usual jitter", QuickInterval + usualJitter, 0, MinTimeout},
-		{"a late heartbeat", 145 * ms, 0, MinTimeout + 150*ms},
-		{"which is soon forgotten", 145 * ms, 3 * time.Second, MinTimeout},
-		{"a false alarm", MinTimeout, 0, Silence},
-		{"which is remembered", MinTimeout, falseAlarmMemory - time.Second, Silence},
-		{"but not for ever", MinTimeout, falseAlarmMemory + time.Second, MinTimeout},
-		{"a real failure", Silence, 0, MinTimeout},
+		{"usual jitter", QuickInterval + usualJitter, 0, UsualTimeout},
+		{"a late heartbeat", 145 * ms, 0, UsualTimeout + 150*ms},
+		{"which is soon forgotten", 145 * ms, 3 * time.Second, UsualTimeout},
+		{"a false alarm", UsualTimeout, 0, Silence},
+		{"which is remembered", UsualTimeout, falseAlarmMemory - time.Second, Silence},
+		{"but not for ever", UsualTimeout, falseAlarmMemory + time.Second, UsualTimeout},
+		{"a real failure", Silence, 0, UsualTimeout},
 	} {
 		b := newBeating()
 		b.every(c.gap, c.gap)
 		if b.every(QuickInterval, c.since); b.Timeout() != c.want {
 			t.Errorf("%s: the timeout is %v, want %v", c.name, b.Timeout(), c.want)
 		}
+	}
+}
+
+func TestABusyPeersTimeoutRisesInSteps(t *testing.T) {
+	const settled = 10 * time.Second // The allowance for jitter has gone by then.
+	for _, c := range []struct {
+		name             string
+		trip, gap, since time.Duration
+		want             time.Duration
+	}{
+		{"a steady peer", 30 * ms, FastInterval, 0, ShortTimeout},
+		{"a far one", 75 * ms, FastInterval, 0, 135 * ms},
+		{"a very far one", 390 * ms, FastInterval, 0, UsualTimeout},
+		{"a near miss", 0, 85 * ms, 0, 160 * ms},
+		{"which is soon forgotten", 0, 85 * ms, settled, ShortTimeout},
+		{"a stall as long as the timeout", 0, ShortTimeout, settled, 150 * ms},
+		{"which a far peer's outlasts", 75 * ms, ShortTimeout, settled, 135 * ms},
+		{"a longer one", 0, 150 * ms, settled, UsualTimeout},
+		{"and a longer one still", 0, UsualTimeout, settled, Silence},
+		{"each is remembered", 0, 150 * ms, falseAlarmMemory - time.Second, UsualTimeout},
+		{"but not for ever", 0, 150 * ms, falseAlarmMemory + time.Second, ShortTimeout},
+		{"a real failure", 0, Silence, 0, ShortTimeout},
+	} {
+		b := newBeating()
+		b.Busy, b.Trip = true, c.trip
+		b.every(c.gap, c.gap)
+		if b.every(FastInterval, c.since); b.Timeout() != c.want {
+			t.Errorf("%s: the timeout is %v, want %v", c.name, b.Timeout(), c.want)
+		}
+	}
+}
+
+func TestANewPeerDoesNotShowThatTheNodeWasDeaf(t *testing.T) {
+	h := Hearing{Interval: QuickInterval}
+	var failed, newcomer Detector
+	h.Touch(&failed, start, start)
+	failed.Hear(start, start)
+	now := start.Add(200 * ms)
+	h.Touch(&newcomer, now, now)
+	if d := h.Adjust(failed, UsualTimeout, now); d.Timeout() != UsualTimeout {
+		t.Errorf("the only peer that was heard before is given %v", d.Timeout())
 	}
 }
 
@@ -58,14 +99,14 @@ func TestAFailureIsNoFalseAlarmHoweverItsHeartbeatsAreDated(t *testing.T) {
 		began := b.now
 		b.now = began.Add(failure)
 		b.Hear(began.Add(worked), b.now)
-		if b.every(QuickInterval, QuickInterval); b.Timeout() != MinTimeout {
+		if b.every(QuickInterval, QuickInterval); b.Timeout() != UsualTimeout {
 			t.Errorf("with a heartbeat from %v into the failure, the timeout is %v", worked, b.Timeout())
 		}
 	}
 }
 
 func TestQuietReachesSilenceAtTheTimeout(t *testing.T) {
-	for gap, timeout := range map[time.Duration]time.Duration{QuickInterval: MinTimeout, MinTimeout: Silence} {
+	for gap, timeout := range map[time.Duration]time.Duration{QuickInterval: UsualTimeout, UsualTimeout: Silence} {
 		b := newBeating()
 		b.every(gap, gap)
 		if before, at := b.Quiet(b.now.Add(timeout-ms)), b.Quiet(b.now.Add(timeout)); before >= Silence || at != Silence {
@@ -183,7 +224,7 @@ func TestHiccupsAreRememberedForAsLongAsTheyGoOn(t *testing.T) {
 }
 
 func TestANodesOwnHiccupIsNotHeldAgainstItsPeers(t *testing.T) {
-	var h Hearing
+	h := Hearing{Interval: QuickInterval}
 	var near, far Detector
 	now := start
 	tick := func(length time.Duration, heard ...*Detector) {
@@ -203,15 +244,15 @@ func TestANodesOwnHiccupIsNotHeldAgainstItsPeers(t *testing.T) {
 	}
 	tick(time.Second, &near, &far)
 	tick(400 * ms)
-	expect("while it is deaf and is given the shortest", MinTimeout, MinTimeout)
+	expect("while it is deaf and is given the shortest", UsualTimeout, UsualTimeout)
 	expect("while it is deaf and is given the longest", Silence, Silence)
 	tick(QuickInterval, &near)
-	expect("just after it hears again", MinTimeout, Silence)
-	tick(MinTimeout+QuickInterval, &near, &far)
-	expect("after its own hiccup", Silence, MinTimeout)
+	expect("just after it hears again", UsualTimeout, Silence)
+	tick(UsualTimeout+QuickInterval, &near, &far)
+	expect("after its own hiccup", Silence, UsualTimeout)
 	tick(400*ms, &near)
 	tick(QuickInterval, &near, &far)
-	expect("after the peer's hiccup", MinTimeout, Silence)
+	expect("after the peer's hiccup", UsualTimeout, Silence)
 }
 
 // The promise is 60 s. A large node needs some of them to be given its leases.
@@ -231,7 +272,7 @@ func TestANodeThatHasOftenRelapsedTakesLeasesInTimeForThemToBeHome(t *testing.T)
 }
 
 func TestAStarvedNodeGivesTheLongestTimeout(t *testing.T) {
-	for starved, want := range map[bool]time.Duration{false: MinTimeout, true: Silence} {
+	for starved, want := range map[bool]time.Duration{false: UsualTimeout, true: Silence} {
 		d := Detector{Starved: starved}
 		if d.Hear(start, start); d.Timeout() != want {
 			t.Errorf("with starved %t, the timeout is %v", starved, d.Timeout())

@@ -55,7 +55,7 @@ func (d *Disk) Syncing(bytes int, now clock.Mono) time.Duration {
 		d.bulkAt = now
 	}
 	if since(d.bulkAt, now) < wellAfter {
-		return d.Pace() + Silence - MinTimeout
+		return d.Pace() + Silence - UsualTimeout
 	}
 	return d.Pace()
 }
@@ -88,6 +88,9 @@ func (d *Disk) Pace() time.Duration {
 	}
 	return d.pace
 }
+
+// Slowest returns how long the slowest recent sync took, whether or not that was slow.
+func (d *Disk) Slowest() time.Duration { return d.pace }
 
 // Usual returns how long a sync takes while the disk is not slow.
 func (d *Disk) Usual() time.Duration { return d.usual }

@@ -16,6 +16,8 @@ const (
 	// Silence is how long a node may go without a heartbeat before its ranges
 	// elect others. It outlasts a hiccup of 500 ms, with a tick on either side.
 	Silence = 750 * time.Millisecond
+	// Suspicion is how quiet it must be for its followers to get ready for that.
+	Suspicion = 400 * time.Millisecond
 
 	// A peer that is slower than slowRoundTrip gets no new leases, and its clock is not judged,
 	// since its frames are probably in a queue. After farAfter of that it is taken to be far

@@ -97,8 +97,8 @@ func TestBulkWritesExcuseSlowSyncsForAWhile(t *testing.T) {
 		want  time.Duration
 	}{
 		{"an ordinary sync", 0, bulkSync - 1, 0},
-		{"a bulk one", 0, bulkSync, Silence - MinTimeout},
-		{"one that may wait behind its flush", wellAfter - 1, 1, Silence - MinTimeout},
+		{"a bulk one", 0, bulkSync, Silence - UsualTimeout},
+		{"one that may wait behind its flush", wellAfter - 1, 1, Silence - UsualTimeout},
 		{"a later one", wellAfter, 1, 0},
 	} {
 		if got := d.Syncing(c.bytes, start.Add(c.at)); got != c.want {

@@ -48,6 +48,9 @@ func Counted(length time.Duration) time.Duration {
 	return min(length*27/32, MaxLength-lease.Stasis)
 }
 
+// Covering returns the length of a promise that is relied on for the given time.
+func Covering(counted time.Duration) time.Duration { return (counted*32 + 26) / 27 }
+
 // Promise is what a frame's sender supports: the process of the receiver's that
 // the frame echoes.
 type Promise struct {

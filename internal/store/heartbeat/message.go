@@ -24,14 +24,20 @@ type message struct {
 	// suspects lists the peers that the sender has not heard from lately, and timedOut those of them whose timeouts have passed.
 	suspects, timedOut []ranges.NodeID
 	note               support.Note
+	// busy asks for a short timeout, and fast for heartbeats in return at health.FastInterval.
+	busy, fast bool
+	// timeout is the one that the sender gives the receiver.
+	timeout time.Duration
 }
 
 func (m *message) encode(buf []byte) []byte {
 	buf = wire.Append(wire.Append(wire.Append(wire.Append(buf, m.from), m.to), m.sent.Wall), m.sent.Mono)
 	buf = wire.Append(wire.Append(wire.Append(buf, m.echo), m.held), m.stalled)
 	buf = wire.AppendBool(wire.AppendBool(buf, m.serving), m.ending)
-	buf = wire.AppendBool(buf, false) // This flag is unused.
-	return appendNodes(m.note.Encode(appendNodes(buf, m.suspects)), m.timedOut)
+	buf = wire.AppendBool(buf, false) // Release 0.4 expects a flag here, and ignores it.
+	buf = appendNodes(m.note.Encode(appendNodes(buf, m.suspects)), m.timedOut)
+	// Release 0.4 ignores the rest, and does not send it.
+	return wire.Append(wire.AppendBool(wire.AppendBool(buf, m.busy), m.fast), m.timeout)
 }
 
 func appendNodes(buf []byte, nodes []ranges.NodeID) []byte {
@@ -61,11 +67,15 @@ func (m *message) decode(data []byte) error {
 	wire.Read(&r, &m.stalled)
 	m.serving, m.ending, _ = r.Bool(), r.Bool(), r.Bool()
 	m.suspects = readNodes(&r)
-	if m.held < 0 || m.stalled < 0 {
-		r.Fail()
-	}
-	if m.note.Decode(&r) == nil && r.More() {
+	if m.note.Decode(&r) == nil {
 		m.timedOut = readNodes(&r)
+	}
+	if r.More() {
+		m.busy, m.fast = r.Bool(), r.Bool()
+		wire.Read(&r, &m.timeout)
+	}
+	if m.held < 0 || m.stalled < 0 || m.timeout < 0 {
+		r.Fail()
 	}
 	return r.Err()
 }

@@ -1,6 +1,7 @@
 package heartbeat
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -24,6 +25,8 @@ type end struct {
 	streak *support.Streak
 	epoch  support.Epoch
 	sent   int
+	// due is when it next ticks.
+	due clock.Mono
 	// These are its faults.
 	deaf, paused bool
 	stalledAt    clock.Mono
@@ -65,11 +68,11 @@ func (p *pair) join(e *end, id ranges.NodeID, other *end, otherID ranges.NodeID)
 }
 
 func (p *pair) run(length time.Duration) {
-	for range length / health.QuickInterval {
-		p.now = p.now.Add(health.QuickInterval)
+	for range length / health.FastInterval {
+		p.now = p.now.Add(health.FastInterval)
 		for _, e := range []*end{p.holder, p.voter} {
-			if !e.paused {
-				e.Tick()
+			if !e.paused && p.now.Mono >= e.due {
+				e.due = p.now.Mono.Add(cmp.Or(e.Tick(), health.QuickInterval))
 			}
 		}
 	}
@@ -104,7 +107,7 @@ func TestHeartbeatsShowThatTheHolderCanWork(t *testing.T) {
 
 		p = newPair(t)
 		harm(p, true)
-		p.run(health.MinTimeout + 3*health.QuickInterval)
+		p.run(health.UsualTimeout + 3*health.QuickInterval)
 		until, _ := p.voter.link.Ask(support.Question{About: support.Subject{Node: 1, Process: 1}}, p.now.Mono)
 		if !p.timedOut() || p.supported() || until > p.now.Mono {
 			t.Errorf("%s for good: timed out %t, supported %t, and promised %v more", name, p.timedOut(), p.supported(), until.Sub(p.now.Mono))
@@ -112,10 +115,78 @@ func TestHeartbeatsShowThatTheHolderCanWork(t *testing.T) {
 	}
 }
 
+func newBusyPair(t *testing.T, spare bool) *pair {
+	p := newPair(t)
+	p.holder.link.SetSpare(spare)
+	p.holder.NoteBusy(p.now.Mono)
+	p.run(time.Second)
+	return p
+}
+
+func TestABusyHolderIsSoonTimedOutAndUnsupported(t *testing.T) {
+	p := newBusyPair(t, false)
+	if p.holder.Timeout() != health.ShortTimeout || p.voter.Timeout() != health.UsualTimeout {
+		t.Errorf("the holder expects a timeout of %v, and the voter of %v", p.holder.Timeout(), p.voter.Timeout())
+	}
+	// A voter with no other peer cannot tell whose the fault is, and goes by the timeout that it is given itself.
+	p.voter.NoteBusy(p.now.Mono)
+	p.run(time.Second)
+	p.holder.paused = true
+	if p.run(health.ShortTimeout - health.FastInterval); p.timedOut() {
+		t.Error("it is timed out early")
+	}
+	p.run(2 * health.FastInterval)
+	until, _ := p.voter.link.Ask(support.Question{About: support.Subject{Node: 1, Process: 1}}, p.now.Mono)
+	if !p.timedOut() || p.supported() || until > p.now.Mono {
+		t.Errorf("timed out %t, supported %t, and promised %v more", p.timedOut(), p.supported(), until.Sub(p.now.Mono))
+	}
+}
+
+func TestTheRateFollowsTheLoadAndTheNeed(t *testing.T) {
+	const watched = 20 * health.QuickInterval
+	eased := newBusyPair(t, false)
+	for range 2 * linger / time.Second {
+		eased.holder.NoteRequests(eased.now.Mono)
+		eased.run(time.Second)
+	}
+	worried := newBusyPair(t, true)
+	suspect := worried.holder.Add(3)
+	suspect.Accept(3, clock.Never)
+	if err := worried.holder.Receive(3, (&message{from: 3, to: 1, sent: worried.now, echo: worried.now.Mono}).encode(nil)); err != nil {
+		t.Fatal(err)
+	}
+	worried.run(health.UsualTimeout)
+	for _, c := range []struct {
+		name  string
+		p     *pair
+		every time.Duration
+	}{
+		{"a light load", newPair(t), health.QuickInterval},
+		{"a heavy one", newBusyPair(t, false), health.FastInterval},
+		{"which has eased", eased, health.QuickInterval},
+		{"a spare peer", newBusyPair(t, true), health.QuickInterval},
+		{"while another is a suspect", worried, health.FastInterval},
+	} {
+		before := c.p.voter.sent
+		if c.p.run(watched); c.p.voter.sent-before != int(watched/c.every) {
+			t.Errorf("%s: the voter sends %d in %v", c.name, c.p.voter.sent-before, watched)
+		}
+	}
+}
+
+func TestAHeartbeatOfTheLastReleaseAsksForNothingNew(t *testing.T) {
+	whole := (&message{from: 1, to: 2, serving: true}).encode(nil)
+	const added = 3 // two flags, and a timeout of zero
+	var m message
+	if err := m.decode(whole[:len(whole)-added]); err != nil || !m.serving || m.busy || m.fast || m.timeout != 0 {
+		t.Errorf("got %+v and %v", m, err)
+	}
+}
+
 func TestNoPromiseOutlastsTheDataConnection(t *testing.T) {
 	p := newPair(t)
 	p.voter.link.Accept(1, p.now.Mono)
-	if p.run(health.MinTimeout + health.QuickInterval); p.supported() {
+	if p.run(health.UsualTimeout + health.QuickInterval); p.supported() {
 		t.Error("the holder is still supported")
 	}
 }
@@ -175,7 +246,7 @@ func TestHeartbeatsEndWithALongPromiseOnceRequestsDo(t *testing.T) {
 }
 
 func FuzzMessage(f *testing.F) {
-	f.Add((&message{from: 1, to: 2, held: 1, serving: true, suspects: []ranges.NodeID{3}, timedOut: []ranges.NodeID{3}}).encode(nil))
+	f.Add((&message{from: 1, to: 2, held: 1, serving: true, busy: true, timeout: 1, suspects: []ranges.NodeID{3}, timedOut: []ranges.NodeID{3}}).encode(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var m, again message
 		if m.decode(data) == nil && (again.decode(m.encode(nil)) != nil || string(again.encode(nil)) != string(m.encode(nil))) {

@@ -97,7 +97,7 @@ func (s *Service) Measure() {
 func (s *Service) StartHeartbeats() {
 	if attempts := s.server.Counts.UserAttempts.Load(); attempts != s.userAttempts {
 		s.userAttempts = attempts
-		s.peers.Heartbeats.NoteRequests(s.loop.Now.Mono)
+		s.peers.NoteRequests(s.peers.Self.Load.Rate)
 	}
 	if s.peers.Heartbeats.Wanted(s.loop.Now.Mono) {
 		loop.Signal(s.peers.Published.HeartbeatsWanted)

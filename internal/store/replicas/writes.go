@@ -13,7 +13,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 	"tallybrook.example/leasekeeper/internal/store/loop"
-	"tallybrook.example/leasekeeper/internal/store/peer"
 	"tallybrook.example/leasekeeper/internal/store/serve"
 )
 
@@ -108,7 +107,7 @@ func (r *Replica) closePipeline() (head replica.Position) {
 // Raft would go on sending them, though the holder could not apply them. One that reached a voter
 // just after the successor had stood would leave the successor's log too short to win that vote.
 func (s *Set) ProposeWrites(writes []*serve.Evaluated) {
-	if s.Peers.SyncOverdue(s.Loop.Now.Mono) < peer.StalledSync {
+	if !s.Peers.SyncStalled(s.Loop.Now.Mono) {
 		for _, e := range s.stalledWrites {
 			s.ProposeWrite(e)
 		}

@@ -15,7 +15,7 @@ import (
 // commands is the language of scripts. NODES is as in script.some, and GROUP is a
 // key group such as east/{00}, or the range that has it.
 var commands = map[string]func(s *script, args []string){
-	// cluster [machines=N] [ranges=N, for each region] [log=ENTRIES] [ballast=yes] [trust-disks=yes] [version=N] starts one, and lets it come to rest.
+	// cluster [machines=N] [ranges=N, for each region] [log=ENTRIES] [ballast=yes] [busy=yes] [trust-disks=yes] [version=N] starts one, and lets it come to rest.
 	"cluster": (*script).cluster,
 	// name NAME holder GROUP, name NAME replica GROUP REGION or name NAME spare GROUP REGION.
 	"name":    (*script).name,
@@ -151,7 +151,7 @@ const scriptWait = 10 * time.Second
 func (s *script) cluster(args []string) {
 	s.found(layout{
 		machines: number(setting(args, "machines", "6")), rangesPerRegion: number(setting(args, "ranges", "2")),
-		systemRanges: 2, delay: 30 * time.Millisecond, logEntries: number(setting(args, "log", "2000")),
+		systemRanges: 2, delay: 30 * time.Millisecond, logEntries: number(setting(args, "log", "2000")), busy: setting(args, "busy", "") == "yes",
 		ballast: setting(args, "ballast", "") == "yes", trustDisks: setting(args, "trust-disks", "") == "yes", version: version.Cluster(number(setting(args, "version", "0"))),
 	})
 	s.advance(15*time.Second + s.between(0, 5*time.Second))

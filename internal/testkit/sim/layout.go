@@ -31,6 +31,8 @@ type layout struct {
 	// logEntries is about how many a node keeps.
 	logEntries int
 	ballast    bool
+	// busy has any request count as a heavy load, which brings short timeouts.
+	busy bool
 	// trustDisks has every marker outlast a reboot, which a restored disk makes unsafe.
 	trustDisks bool
 	// version is the cluster's version at the start, or zero for the latest.

@@ -68,7 +68,7 @@ func (p *prober) send() {
 	if c.try(holder); p.find(holder) != nil {
 		p.heardAt = p.now
 	}
-	if p.now-p.heardAt < health.MinTimeout {
+	if p.now-p.heardAt < health.UsualTimeout {
 		return
 	}
 	members := p.operator.rangeOf(p.group).Replicas

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
+	"math"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
@@ -12,7 +13,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/gateway/router"
 	"tallybrook.example/leasekeeper/internal/gateway/transact"
-	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/storage/history"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store"
@@ -40,6 +40,8 @@ type process struct {
 	turnedAt, turnAt time.Duration
 	// lag is added to pace on a machine that is short of CPU.
 	lag time.Duration
+	// userAttempts is the store's count at the last heartbeat.
+	userAttempts uint64
 
 	// pauses counts the faults that hold it, and deferred is what has come meanwhile.
 	pauses   int
@@ -101,8 +103,11 @@ func (m *machine) start() {
 
 // heartbeat stands for the goroutine that sends quick heartbeats.
 func (p *process) heartbeat() {
-	p.store.Peers.Heartbeat()
-	p.after(health.QuickInterval+p.between(0, p.lag), func() { p.do(p.heartbeat) })
+	if attempts := p.store.Server.Counts.UserAttempts.Load(); p.layout.busy && attempts != p.userAttempts {
+		p.userAttempts = attempts
+		p.store.Peers.NoteRequests(math.MaxInt)
+	}
+	p.after(p.store.Peers.Heartbeat()+p.between(0, p.lag), func() { p.do(p.heartbeat) })
 }
 
 // stop shuts the process down. Unless it is dead, its last answers get out.

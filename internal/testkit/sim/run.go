@@ -90,7 +90,7 @@ func runSeed(seed uint64, verbose bool, prepare func(*world)) Result {
 		w.found(layout{
 			machines: 5 + w.random.IntN(maxMachines-4), rangesPerRegion: 2 + w.random.IntN(7), systemRanges: 2 + w.random.IntN(2),
 			delay:      pick(w, time.Millisecond, 15*time.Millisecond, 35*time.Millisecond),
-			logEntries: pick(w, 40, 150, 600), ballast: w.chance(0.05),
+			logEntries: pick(w, 40, 150, 600), ballast: w.chance(0.05), busy: seed%2 == 1,
 			version: pick(w, version.Oldest, version.Latest, version.Latest),
 		})
 		w.advance(w.between(0, 4*time.Second))

@@ -2,14 +2,11 @@ package sim
 
 import (
 	"context"
-	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admission"
+	serving "tallybrook.example/leasekeeper/internal/gateway/session"
 )
-
-// keepaliveEvery is as in package session.
-const keepaliveEvery = 50 * time.Millisecond
 
 // streamSession stands for the server's session.Session.
 type streamSession struct {
@@ -74,7 +71,7 @@ func (s *stream) keepAlive() {
 		return
 	}
 	session.armed = true
-	s.after(keepaliveEvery, func() {
+	s.after(serving.KeepaliveEvery(s.server.store.Peers.Heartbeats.Timeout()), func() {
 		if !s.checkServer() {
 			return
 		}
@@ -100,6 +97,7 @@ func (s *stream) flush() {
 	session.next, session.flushing = new(api.Responses), false
 	frame.Stalled, frame.UnixMilli = !s.server.store.Server.Working(), s.server.store.Server.Now().UnixMilli()
 	frame.SpareWindow, frame.Parked = session.connection.Window()
+	frame.TimeoutMillis = serving.TimeoutMillis(s.server.store.Peers.Heartbeats.Timeout())
 	frame.Parked += session.forwarded
 	if limit := s.routing.window; limit != 0 {
 		frame.SpareWindow = min(frame.SpareWindow, limit)
