@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -81,11 +82,11 @@ func holdingsOf(r *Router) holdings {
 	dest := r.destinations[1]
 	ws := &dest.windows
 	h := holdings{
-		Calls: len(r.calls), Pending: len(dest.pending), Queued: len(dest.queue),
-		Flying: ws.flying, Held: ws.held, Backlog: len(ws.own.backlog) + len(ws.own.late), Windows: len(ws.others),
+		Calls: len(r.calls) + len(r.resting), Pending: len(dest.pending), Queued: len(dest.queue),
+		Flying: ws.flying, Held: ws.held, Backlog: len(ws.own.backlog.flows) + ws.own.backlog.turns.Len() + ws.own.backlog.late.Len(), Windows: len(ws.others),
 		Lookups: len(r.spaces[api.Space_SPACE_USER].lookups), Sweeping: r.sweeper.due != 0,
 	}
-	for _, c := range r.calls {
+	for _, c := range slices.Concat(r.calls, r.resting) {
 		h.Joined += len(c.joiners)
 		h.Left += len(c.left)
 	}

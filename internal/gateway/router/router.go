@@ -6,7 +6,7 @@
 // It goes through another replica until that node is heard again. An answer to any attempt counts,
 // however late, so leaving a node that was only slow loses nothing.
 //
-// A node is sent no more than its window allows. The rest of a backlog waits here, oldest first.
+// A node is sent no more than its window allows. The rest of a backlog waits here, where key groups take turns.
 package router
 
 import (
@@ -44,8 +44,9 @@ type Router struct {
 	spaces           map[api.Space]*directory
 	destinations     map[ranges.NodeID]*destination
 	destinationsKept int     // by the last forgetDeparted
-	calls            []*call // unfinished, in no order
-	ended            *call   // finished, with callbacks that unlock has yet to run
+	calls            []*call // unfinished and not resting, in no order
+	resting          resting
+	ended            *call // finished, with callbacks that unlock has yet to run
 	gateways         gateways
 	lastTag          uint64
 	ids              idSource
@@ -119,8 +120,8 @@ func (r *Router) start(c *call) {
 
 // begin takes up a new call.
 func (r *Router) begin(c *call, now clock.Mono) {
-	c.dir, c.id, c.index = r.spaces[c.req.Space], c.req.Id, len(r.calls)
-	r.calls = append(r.calls, c)
+	c.dir, c.id = r.spaces[c.req.Space], c.req.Id
+	r.enlist(c)
 	switch {
 	case c.err != nil:
 		r.refuse(c, api.Code_CODE_INVALID, c.err.Error())
@@ -128,7 +129,7 @@ func (r *Router) begin(c *call, now clock.Mono) {
 		r.fail(c, ErrClosed)
 	case c.ctx.Err() != nil:
 		r.fail(c, c.ctx.Err())
-	case len(r.calls) > maxCalls:
+	case len(r.calls)+len(r.resting) > maxCalls:
 		r.refuse(c, api.Code_CODE_OVERLOADED, fmt.Sprintf("%d requests are already in flight", maxCalls))
 	default:
 		if !r.joinUnsent(c) {
@@ -143,6 +144,7 @@ func (r *Router) Close() {
 	r.mu.Lock()
 	defer r.unlock()
 	r.cancel()
+	r.stirDue(clock.Never)
 	for len(r.calls) > 0 {
 		r.fail(r.calls[0], ErrClosed)
 	}

@@ -30,7 +30,10 @@ type scriptedNode struct {
 func withScriptedNode(t *testing.T, test func(*scriptedNode)) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &scriptedNode{t: t, frames: make(chan *api.Responses), failures: map[string]error{}}
-		n.router = New(Config{Open: func(context.Context, ranges.NodeID, string) (Stream, error) { return n, nil }})
+		n.router = New(Config{
+			Open:   func(context.Context, ranges.NodeID, string) (Stream, error) { return n, nil },
+			Locate: func(context.Context, *api.LocateRequest) (*api.LocateResponse, error) { return nil, ErrClosed },
+		})
 		defer n.router.Close()
 		everyKey := &ranges.Descriptor{ID: 1, Generation: 1, Replicas: []ranges.Replica{{ID: 1, Node: 1}}}
 		if _, err := n.router.Learn(api.Space_SPACE_USER, &api.LocateResponse{Ranges: []*api.LocatedRange{{Range: everyKey.Proto(), Holder: 1}}}); err != nil {
