@@ -15,6 +15,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [second-clock](second-clock.md) | Stale reads from a frozen machine: stamps, witnesses, and the end of takeover on expiry |
 | [heartbeats](heartbeats.md) | What counts as a heartbeat, so that a node with a stalled disk gives way |
 | [short-promises](short-promises.md) | Heartbeats every 30 ms, a timeout that follows jitter, and the margin for slewed clocks |
+| [shorter-timeouts](shorter-timeouts.md) | Timeouts of 100 ms for busy nodes, promises that follow the round trip, and three ways in which that lost elections |
 | [quick-elections](quick-elections.md) | Two round trips from silence to service, and why a stalled disk lost elections |
 | [fetching-without-a-leader](fetching-without-a-leader.md) | Replicas with no leader level their logs, so that any majority that can talk elects one |
 | [two-modes](two-modes.md) | Why a failover took either half a second or a whole one |
@@ -29,6 +30,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [election-storms](election-storms.md) | Where a failover's time goes, relayed entries, quicker moves, and two ways of ordering elections that did not help |
 | [slow-is-not-dead](slow-is-not-dead.md) | Why load no longer lengthens a timeout or sends clients away, and which control loops between nodes stay |
 | [returns](returns.md) | Why a region's return hurt more than its loss, the repairs that fed a lag, and what still misses the target |
+| [one-move-home](one-move-home.md) | After a region returns, each lease moves once and no replica fetches for it |
 | [flow-control](flow-control.md) | A follower that cannot keep up serves its own clients first, and leaders pause it |
 | [packets-to-peers](packets-to-peers.md) | One connection for both directions, hurrying one follower, and what an idle node spends |
 | [slow-bystanders](slow-bystanders.md) | Outdated routes, queued long writes, unpaced moves and large syncs, each of which made a request wait with no fault |
@@ -39,6 +41,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [planned-moves](planned-moves.md) | What a planned move of a lease costs a request, and how many leases a settled cluster moves |
 | [shedding](shedding.md) | Why a node that cannot keep up gives leases away |
 | [hot-clients](hot-clients.md) | Why one client's backlog drained slowly |
+| [flows](flows.md) | Key groups take turns in a client's backlog, and waiting calls leave the sweep |
 | [flood-waste](flood-waste.md) | Work that a flood wastes, and the trials that did not help |
 
 ## The store

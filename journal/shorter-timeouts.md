@@ -1,0 +1,47 @@
+# Timeouts of 100 ms for busy nodes
+
+## The problem
+
+A node's failure cost 0.42 to 0.45 s on one machine, and 250 ms of that was [the timeout](short-promises.md). It had been chosen so that a hiccup
+of 200 ms moved no lease. But a busy node's callers wait through a hiccup about as long as through a failover, so that rule protected only the
+machines' CPU. A prototype with heartbeats of 10 ms and a timeout of 100 took a post from 346 to 200 ms, for 0.02 core a node. The budget was 5% of the CPU.
+
+## What was chosen
+
+| Question | Choice | Why not otherwise |
+|---|---|---|
+| Who gets short timeouts | A node that serves 1,000 requests a second asks for them, and keeps them for 10 s after | For a light node, heartbeats would be most of its work, and few callers would gain |
+| How often | 15 ms | A timeout runs from the last heartbeat, so 10 ms detects nothing sooner. It would shorten a promise by 12 ms, for 33 more packets a second on each link. At 15 ms, a slower link simply skips every other tick |
+| To whom | The nearest majority of regions, and everybody while any peer is a suspect | A region's loss needs the farthest voter's promise to end too, so the far peers cannot keep promises of 250 ms. They keep only the slower rate |
+| The promise | The holder can rely on it for the link's round trip and 60 ms: 107 ms at 30, 124 at 45, 160 at 75 and 300 at 150 | One length for all links, from the trip to a majority, would end a far promise 60 ms sooner. But when the near region failed, the holder could count no far promise for about 115 ms |
+| The timeout | 100 ms, or the round trip and 60 ms | After an observer's own hiccup, a far peer's heartbeats count again only once they echo a new one. A flat 100 ms would time the far peers out each time |
+| False alarms | Steps of 100, 150, 250 and 750 ms, each remembered for a minute. Gaps count even while the node is light | One alarm used to bring 750 ms. A machine that stalls for 110 ms would then never have a quick failover |
+| A stalled sync | The node stops proposing 50 ms before the shortest timeout that a peer gives it. Its slowest sync of the last 2 s is not a stall | A promise is shortened by the stall, so a disk with syncs of 50 ms would lapse its promises in every one |
+| Clients | A frame tells the node's timeout. The client leaves after 70% of it and a round trip, and a false alarm brings back 250 ms for a minute | A fixed 50 ms would leave every node of 0.4, and every light or noisy one. Sweeps can stay at 20 ms, since requests are needed only when the heir has won |
+
+The elections' own times were left alone. `ElectionTime`, `VoteTime` and `stagger` are counted in round trips of up to 150 ms, and not in timeouts, so
+scaling them with the timeout would let a second candidate spoil a far election. They should follow the measured trip, which was not built.
+
+Safety is unchanged, since each promise carries its own length. Half of the simulation's seeds now count any request as a heavy load.
+
+## What went wrong on the way
+
+The simulation has regions 60 ms apart. Each cell is the range of a write's worst wait in ms, over eight or ten seeds.
+
+| Fault | 250 ms | First version | With the three fixes |
+|---|---|---|---|
+| Kill, with traffic on every node | 423–505 | 332–760 | 340–357 |
+| Pause | 423–450 | 328–396 | 344–354 |
+| Kill, with traffic only at the holder | 449–748 | 394–787 | 344–390 |
+| The same for a pause | 490–751 | 374–798 | 344–365 |
+| A stalled disk | 512–519 | 364–637 | 358–366 |
+| An inbound cut | 488–513 | 550–600 | 367–391 |
+| The loss of an outer region | 578–740 | 550–750 | 469–546 |
+| The loss of the middle region | 620–929 | 618 to over 1,000 | 521–764 |
+
+1. **The heir stood before the relays came.** Followers reported a suspect at half of the timeout, and relayed its last entries at 53%. At 250 ms the heir still
+   had 60 ms to wait. At 100 ms the report is what it waits for, so it stood with a short log, and the second candidate served at 590 ms. A busy peer is now reported at
+   two thirds of its timeout, and the loop wakes to relay. That costs about 12 ms in the median at this distance.
+2. **A voter with no traffic heard only the holder.** When the holder died it took itself for deaf, used the timeout of 250 ms, and ignored the heir's pre-vote. A busy node's
+   peers now exchange heartbeats with each other too.
+3. **A new link looked like the end of deafness**, which gives every peer 750 ms for a moment. A dead holder became healthy again. Only a peer that was heard before now counts.
