@@ -8,6 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/feed"
 	"tallybrook.example/leasekeeper/internal/storage/history"
+	"tallybrook.example/leasekeeper/internal/store/replicas"
 )
 
 var rangeSpan = keys.Span{Start: []byte("a"), End: []byte("m")}
@@ -48,6 +49,33 @@ func TestOnlyTheNextRecordOfTheSameRangeIsDispatched(t *testing.T) {
 		if (len(records) == 1) != c.given || (r.closed == 20) != c.given || r.retired != c.retired || len(elsewhere.ready) > 0 {
 			t.Errorf("%s: %d records were given, and the range is %+v", name, len(records), r)
 		}
+	}
+}
+
+// A write can apply between a session's reading and its survey. The simulation runs the two as one event, and so cannot show this.
+func TestTimeIsClosedOnlyBehindTheWritesThatHaveBeenTaken(t *testing.T) {
+	log, d, r := sharing()
+	s, sub := &Session{inbox: d.open(feed.Filter{Shards: 1})}, &subscription{shared: r, after: 10}
+	log.Append(write(10, 20))
+	expect := func(stage string, want clock.Timestamp) {
+		shared := r.follow(replicas.Progress{LastWrite: 20, Time: 30, Closed: 30}, d.passes)
+		if s.takePosition(sub); !shared || sub.closed != want || sub.after != max(want, 10) {
+			t.Errorf("%s, the range is shared: %t, and the keys are at %+v", stage, shared, sub)
+		}
+	}
+	expect("with the write unread", 0)
+	d.read()
+	expect("with the write in the inbox", 0)
+	d.take(s.inbox)
+	expect("with the write taken", 30)
+
+	missing := replicas.Progress{LastWrite: 40, Time: 40, Closed: 40}
+	for range 2 {
+		d.read()
+		r.retired = !r.follow(missing, d.passes)
+	}
+	if !r.retired || r.closed != 30 {
+		t.Errorf("with a write that the history lacks, the range is %+v", r)
 	}
 }
 

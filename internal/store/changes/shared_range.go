@@ -109,7 +109,7 @@ func (s *Service) surveyShared(now clock.Mono, within time.Duration) {
 
 // look brings r up to date with its replica, and reports whether it can still be shared.
 func (s *Service) look(r *sharedRange) bool {
-	replica, passes := r.renewal.replica, s.dispatcher.passes
+	replica := r.renewal.replica
 	seen := sighting{request: s.requests.Load(), confirmed: r.renewal.confirmed.Load()}
 	progress := replica.Progress()
 	if desc := progress.Desc; !r.isStill(desc.Span, desc.Generation, desc.RecoveryEpoch()) || ranges.NodeID(replica.Shared.Leader.Load()) != s.loop.Node {
@@ -120,14 +120,18 @@ func (s *Service) look(r *sharedRange) bool {
 	// The timestamp is read after the lease, which may have begun only just now.
 	seen.latest = clock.Timestamp(replica.Shared.Time.Load())
 	r.seen = seen
+	return r.follow(progress, s.dispatcher.passes)
+}
 
+// follow closes time as far as the replica has, once all its writes have been dispatched. It reports false if the history lacks one.
+func (r *sharedRange) follow(progress replicas.Progress, passes uint64) bool {
 	switch {
 	case progress.LastWrite <= r.after:
 		r.after, r.closed = max(r.after, progress.Time), max(r.closed, progress.Closed)
 	case passes == r.pass:
 		return true
 	case r.after < r.expected:
-		return false // The history lacks a write.
+		return false
 	}
 	r.expected, r.pass = progress.LastWrite, passes
 	return true

@@ -34,6 +34,12 @@ func (s *Session) survey() error {
 	}
 
 	var wanted []*renewal
+	// Other sessions now count on these being queued, even if this one ends with an error.
+	defer func() {
+		if len(wanted) > 0 {
+			s.service.queueRenewals(wanted)
+		}
+	}()
 	local := s.service.replicas.Published()
 	// Dividing a piece adds the rest of it just after it.
 	for i := 0; i < len(s.subscriptions.All()); i++ {
@@ -57,9 +63,6 @@ func (s *Session) survey() error {
 		if r.usedAt = now; s.surveyAttached(sub, due) {
 			wanted = append(wanted, &r.renewal)
 		}
-	}
-	if len(wanted) > 0 {
-		s.service.queueRenewals(wanted)
 	}
 	if s.interval = surveyEvery; 0 < s.awaited && s.awaited <= renewalsPerTick {
 		s.interval = urgentSurveyEvery
