@@ -232,11 +232,11 @@ groups:
           summary: "{{ $labels.instance }} is nearly out of disk space, and refuses writes that add data."
 
       - alert: LeasekeeperUpgradeNotFinal
-        expr: leasekeeper_cluster_version < 4
+        expr: leasekeeper_cluster_version < 5
         for: 24h
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has had the formats and guarantees of a release before 0.4 for a day."
+          summary: "{{ $labels.instance }} has had the formats and guarantees of a release before 0.5 for a day."
 
       - alert: LeasekeeperClockOffset
         expr: abs(leasekeeper_clock_offset_seconds) > 0.25

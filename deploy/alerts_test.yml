@@ -365,15 +365,15 @@ tests:
   - name: an upgrade is left unfinished for a day
     interval: 5m
     input_series:
-      - {series: 'leasekeeper_cluster_version{instance="a"}', values: '3x300'}
-      - {series: 'leasekeeper_cluster_version{instance="b"}', values: '3x200 4x100'}
+      - {series: 'leasekeeper_cluster_version{instance="a"}', values: '4x300'}
+      - {series: 'leasekeeper_cluster_version{instance="b"}', values: '4x200 5x100'}
     alert_rule_test:
       - {eval_time: 23h, alertname: LeasekeeperUpgradeNotFinal, exp_alerts: []}
       - eval_time: 25h
         alertname: LeasekeeperUpgradeNotFinal
         exp_alerts:
           - exp_labels: {severity: ticket, instance: a}
-            exp_annotations: {summary: "a has had the formats and guarantees of a release before 0.4 for a day."}
+            exp_annotations: {summary: "a has had the formats and guarantees of a release before 0.5 for a day."}
 
   - name: a clock may be wrong either way
     interval: 1m

@@ -12,8 +12,11 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/node/datadir"
 	"tallybrook.example/leasekeeper/internal/ops/admin"
 )
 
@@ -38,6 +41,15 @@ func nodesIn(t *testing.T, dir string) (nodes []*testNode) {
 		nodes = append(nodes, n)
 	}
 	return nodes
+}
+
+// passForOriginal migrates a stored directory, and hides that it is a copy. It then needs no confirmation,
+// so its ranges wait for all five voters, as after a real migration, and start no epoch that could leave a slow one out.
+func (n *testNode) passForOriginal() {
+	dir, err := datadir.Open(datadir.Options{FS: vfs.Default, Path: n.cfg.Dir, Region: n.cfg.Region, Migrate: true})
+	must(n.t, err)
+	must(n.t, errors.Join(dir.ProveCurrent(), dir.Close()))
+	n.cfg.TrustDisk = false
 }
 
 func dialAll(t *testing.T, nodes []*testNode) *client.Client {
@@ -90,6 +102,9 @@ func serveStored(t *testing.T, path string) {
 	must(t, err)
 
 	nodes := nodesIn(t, dir)
+	for _, n := range nodes {
+		n.passForOriginal()
+	}
 	startAll(nodes)
 	kv := dialAll(t, nodes)
 	if got := listing(t, kv); got != string(want) {
