@@ -172,6 +172,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [independent-check](independent-check.md) | Checking the promises again, with a separately written client and checker |
 | [outside-check](outside-check.md) | The same for transfers, holds, feeds, restores and upgrades, which found three wrong answers, and a second check after their fixes |
 | [planted-bugs](planted-bugs.md) | Safety rules removed one at a time, and which check noticed |
+| [stored-releases](stored-releases.md) | The stored clusters of 0.3 and 0.4, and an attempt to break `--migrate` |
 | [checking-ledger-answers](checking-ledger-answers.md) | Checking every answer of the ledger workload |
 | [marketplace-workload](marketplace-workload.md) | Checking every answer when posts are payments, and keeping one merchant's backlog from delaying others |
 | [workload-accounts](workload-accounts.md) | Keeping the workload off real merchants' keys |
