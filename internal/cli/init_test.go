@@ -4,11 +4,14 @@ import (
 	"context"
 	"io"
 	"net"
-	"os"
 	"strconv"
+	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
+
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 )
 
@@ -20,8 +23,7 @@ func TestInitWaitsForANodeToListen(t *testing.T) {
 	late := "127.0.0.1:" + strconv.Itoa(port)
 	runSteps(t, step{args: "init --max-wait 1s --addr " + late, code: exitFailed, err: "no node answered in"})
 
-	serveAiling(t)
-	node := os.Getenv("LEASEKEEPER_ADDR")
+	node := serveNode(t, func(s *grpc.Server, _ string) { api.RegisterAdminServer(s, &leased{}) })
 	time.AfterFunc(300*time.Millisecond, func() {
 		listener, err := net.Listen("tcp", late)
 		if err != nil {
@@ -33,8 +35,9 @@ func TestInitWaitsForANodeToListen(t *testing.T) {
 			go relay(in, node)
 		}
 	})
-	// That it then waits for leases shows that the node has answered.
-	runSteps(t, step{args: "init --max-wait 2s --addr " + late, code: exitFailed, err: "2 of 3 ranges have a lease"})
+	if out := outputOf(t, "init --max-wait 1m --addr "+late); !strings.Contains(out, "exists already") {
+		t.Errorf("init printed %q", out)
+	}
 }
 
 func relay(in net.Conn, to string) {

@@ -22,10 +22,12 @@ func (n *node) logHas(value []byte) bool {
 
 func TestAnOldValueLeavesAnIdleLogUnlessAPeerNeedsIt(t *testing.T) {
 	const age = 40 * time.Second
-	c, holder := newSite(t, voters(3)...)
+	c, _ := newSite(t, voters(3)...)
 	for _, n := range c.nodes {
-		n.loop.Retention.Age = age
+		n.loop.Retention.Age, n.loop.Retention.Segment.SegmentBytes = age, 64<<10
+		c.boot(n, c.image(n))
 	}
+	holder := c.holderAmong(c.nodes...)
 	secret, away := []byte("a card's number"), c.other(holder)
 	away.deaf, away.muted = true, true
 	holder.put(1, "k", secret)
