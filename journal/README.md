@@ -53,6 +53,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [one-loop](one-loop.md) | One event loop for every range on a node |
 | [splitting-the-store](splitting-the-store.md) | Twelve packages in place of one type, checked by unchanged traces |
 | [transactions](transactions.md) | Where parts are stored, why every answer takes two phases, the queue of waiters, and timestamps |
+| [hot-accounts](hot-accounts.md) | Exact sums of an account's open legs, and when a credit may pass a waiting debit |
 | [driver](driver.md) | One goroutine polls, runs requests and answers, and the goroutine that syncs turns the loop. Half the CPU was missed |
 | [request-arenas](request-arenas.md) | Messages are reused, and keys never are. It halves allocations, and saves little CPU |
 | [busy-lists](busy-lists.md) | A cache of entries alone collapses on a narrow connection; sharing reads fixes it; separate connections lost |

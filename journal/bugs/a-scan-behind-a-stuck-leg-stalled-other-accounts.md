@@ -20,5 +20,5 @@ The earlier fix also let slow transactions keep a request out. In a unit test, t
 
 `slow-parts-keep-a-request-out`. A request loses its place after a second, and the parts that it held back then enter. If each lasts longer than that, the group never empties. This is older than either fix, and counting only the first part did not end it. A fix must keep the request's place across its attempts. `TestAStreamOfSlowPartsAndARead` marks it, and fails if parts that last a second keep the read out.
 
-`waiting-debit-stalls-credits`. The same test sent a debit whose floor held only if a stuck debit aborted. Credits to that account fell from 348 in six seconds to 8, and to 4 with 0.3. A prepare that waits still holds younger ones back in its group, since that order breaks circles of waiting.
+`waiting-debit-stalls-credits`, [since fixed](../hot-accounts.md). The same test sent a debit whose floor held only if a stuck debit aborted. Credits to that account fell from 348 in six seconds to 8, and to 4 with 0.3. A prepare that waits still holds younger ones back in its group, since that order breaks circles of waiting.
 By reading, to let them pass is not enough. The debit is tried again whenever a part ends, and would each time wound every younger credit that is open. So the rule for wounds must change too, which was not tried. `TestAPrepareThatWaitsForAStuckPartAndLaterOnes` marks it, and fails if another group is held back, or if the credit does not go on once the debit has.

@@ -9,126 +9,202 @@ import (
 )
 
 // crowdedFrom is the number of open parts from which a group keeps a crowd. Below it, comparing
-// a new part with each of them is quicker.
+// a write with each of them is quicker.
 const crowdedFrom = 8
 
-// crowd sums up the commuting parts of a busy group, so that a new one can be accepted without being compared
-// with each. Otherwise a backlog would make every prepare slower, and so feed itself.
+// crowd sums up exactly the open commuting parts of a busy group, so that a write or a new part can be accepted
+// without being compared with each. Otherwise a backlog would make every one slower, and so feed itself.
 //
-// It covers every open part, and some that have been resolved. So it may fail to admit a part
-// that fits, which the full comparison then accepts. It never admits one that does not.
+// It holds all parts to the narrowest of their bounds. So close to a bound it may fail to admit
+// what fits, which the full comparison then accepts. It never admits what does not.
 type crowd struct {
-	// size is how many parts it covers.
-	size int
 	keys map[string]keyUse
 	// spliced has one put for each start that a spliced key has.
 	spliced []splicedPut
-	fields  map[field]fieldUse
+	fields  map[field]*fieldUse
 }
 
-// keyUse is what the parts do with one key that they name in full.
+// kinds has one item of each kind, and how many there are like it.
+type kinds[T any] []kind[T]
+
+type kind[T any] struct {
+	item  T
+	count int
+}
+
+// change counts n more like item, where n is 1 or -1.
+func (k kinds[T]) change(item T, n int, alike func(a, b T) bool) kinds[T] {
+	i := slices.IndexFunc(k, func(known kind[T]) bool { return alike(known.item, item) })
+	if i < 0 {
+		return append(k, kind[T]{item, n})
+	}
+	if k[i].count += n; k[i].count == 0 {
+		return slices.Delete(k, i, i+1)
+	}
+	return k
+}
+
+func (k kinds[T]) some(is func(T) bool) bool {
+	return slices.ContainsFunc(k, func(known kind[T]) bool { return is(known.item) })
+}
+
+// keyUse is what some parts do with one key that they name in full.
 type keyUse struct {
-	put bool
-	// tests has one condition of each kind, and sums one sum for each field and for whether it changes that.
-	tests []*api.Condition
-	sums  []*sum
+	puts  int
+	tests kinds[*api.Condition]
+	sums  kinds[*sum]
+}
+
+func (u keyUse) unused() bool { return u.puts+len(u.tests)+len(u.sums) == 0 }
+
+// testsAlike reports whether the same changes to their key matter to both conditions.
+func testsAlike(a, b *api.Condition) bool {
+	return a.Target == b.Target && a.Field == b.Field && a.Fields == b.Fields && testsExistence(a) == testsExistence(b)
+}
+
+func sumsAlike(a, b *sum) bool { return a.field == b.field && a.changes() == b.changes() }
+
+// useOf is what a crowd of the given parts would have for key.
+func useOf(open []*Record, key []byte) (use keyUse) {
+	for _, r := range open {
+		if r.footprint.putsFixed(key) {
+			use.puts++
+		}
+		for _, test := range naming(r.footprint.tests, key) {
+			use.tests = use.tests.change(test, 1, testsAlike)
+		}
+		for _, s := range naming(r.footprint.sums, key) {
+			use.sums = use.sums.change(s, 1, sumsAlike)
+		}
+	}
+	return use
 }
 
 type splicedPut struct {
 	*api.Put
-	// hits means that it may write one of the crowd's keys.
-	hits bool
+	// count is how many puts it stands for, and hits how many of the crowd's keys it may write.
+	count, hits int
 }
 
-// fieldUse is how far the parts together can move one field, and the narrowest of their bounds.
+// fieldUse is how far the parts together can move one field, and their bounds.
 type fieldUse struct {
-	fall, rise         wide
-	raise, least, most int64
+	sums       int
+	fall, rise wide
+	// These are in order, and leave out the values that mean none.
+	raises, floors, ceilings []int64
 }
 
-func newCrowd(keys int) *crowd {
-	return &crowd{keys: make(map[string]keyUse, keys), fields: map[field]fieldUse{}}
-}
+func newCrowd() *crowd { return &crowd{keys: map[string]keyUse{}, fields: map[field]*fieldUse{}} }
 
-// crowdWith returns the crowd for a group's open parts, of which c covers all but the last. Either may be nil.
+// crowdWith returns the crowd for a group's open parts, of which c has all but the last. Either may be nil.
 func crowdWith(c *crowd, open []*Record) *crowd {
-	newest := open[len(open)-1]
-	if c != nil && c.size < 3*len(open) && !newest.locked() {
-		c.add(newest.footprint)
+	if newest := open[len(open)-1]; c != nil && !newest.locked() {
+		c.change(newest.footprint, 1)
 		return c
 	}
 	if len(open) < crowdedFrom || slices.ContainsFunc(open, (*Record).locked) {
 		return nil
 	}
-	// Starting again only once most of it has been resolved keeps the cost for each part constant.
-	c = newCrowd(3 * len(open))
+	c = newCrowd()
 	for _, r := range open {
-		c.add(r.footprint)
+		c.change(r.footprint, 1)
 	}
 	return c
 }
 
-func (c *crowd) add(f *footprint) {
-	c.size++
+// change adds a part if n is 1. If n is -1, it takes out one that was added.
+func (c *crowd) change(f *footprint, n int) {
 	for _, test := range f.tests {
-		alike := func(other *api.Condition) bool {
-			return other.Target == test.Target && other.Field == test.Field && other.Fields == test.Fields && testsExistence(other) == testsExistence(test)
-		}
-		if use := c.keys[string(test.Key)]; !slices.ContainsFunc(use.tests, alike) {
-			use.tests = append(use.tests, test)
-			c.set(test.Key, use)
-		}
+		use := c.keys[string(test.Key)]
+		use.tests = use.tests.change(test, n, testsAlike)
+		c.set(test.Key, use)
 	}
 	for _, s := range f.sums {
-		c.fields[s.field] = c.fieldWith(s)
-		if use := c.keys[s.key]; !slices.ContainsFunc(use.sums, func(other *sum) bool { return other.field == s.field && other.changes() == s.changes() }) {
-			use.sums = append(use.sums, s)
-			c.set(s.adds[0].Key, use)
-		}
+		use := c.keys[s.key]
+		use.sums = use.sums.change(s, n, sumsAlike)
+		c.set(s.GetKey(), use)
+		c.changeField(s, n)
 	}
 	for _, put := range f.puts {
 		if len(put.KeySplices) == 0 {
 			use := c.keys[string(put.Key)]
-			use.put = true
+			use.puts += n
 			c.set(put.Key, use)
-		} else if found, known := c.splicedLike(put); !known {
-			c.spliced = append(c.spliced, found)
+		} else if like, i := c.splicedLike(put); i < 0 {
+			c.spliced = append(c.spliced, like)
+		} else if c.spliced[i].count += n; c.spliced[i].count == 0 {
+			c.spliced = slices.Delete(c.spliced, i, i+1)
 		}
 	}
 }
 
 func (c *crowd) set(key []byte, use keyUse) {
-	c.keys[string(key)] = use
+	before := len(c.keys)
+	if use.unused() {
+		delete(c.keys, string(key))
+	} else {
+		c.keys[string(key)] = use
+	}
 	for i, put := range c.spliced {
-		c.spliced[i].hits = put.hits || batch.MayWrite(put.Put, key)
-	}
-}
-
-// splicedLike returns the entry that c has, or would have, for a put with a spliced key.
-func (c *crowd) splicedLike(put *api.Put) (_ splicedPut, known bool) {
-	start := func(p *api.Put) []byte { return p.Key[:p.KeySplices[0].Offset] }
-	if i := slices.IndexFunc(c.spliced, func(other splicedPut) bool { return slices.Equal(start(other.Put), start(put)) }); i >= 0 {
-		return c.spliced[i], true
-	}
-	for key := range c.keys {
-		if batch.MayWrite(put, []byte(key)) {
-			return splicedPut{put, true}, false
+		if len(c.keys) != before && batch.MayWrite(put.Put, key) {
+			c.spliced[i].hits += len(c.keys) - before
 		}
 	}
-	return splicedPut{put, false}, false
 }
 
-// fieldWith returns the use of a sum's field, were the sum added.
-func (c *crowd) fieldWith(s *sum) fieldUse {
-	use, known := c.fields[s.field]
-	if !known {
-		use = fieldUse{raise: math.MinInt64, least: math.MinInt64, most: math.MaxInt64}
+// splicedLike returns the entry that c has for a put with a spliced key, and its position. If it
+// has none, it returns the one that it would have, and -1.
+func (c *crowd) splicedLike(put *api.Put) (splicedPut, int) {
+	start := func(p *api.Put) []byte { return p.Key[:p.KeySplices[0].Offset] }
+	if i := slices.IndexFunc(c.spliced, func(other splicedPut) bool { return slices.Equal(start(other.Put), start(put)) }); i >= 0 {
+		return c.spliced[i], i
 	}
-	use.fall, use.rise, use.raise = use.fall.plus(s.fall), use.rise.plus(s.rise), max(use.raise, s.raise)
-	for _, a := range s.adds {
-		use.least, use.most = max(use.least, a.least), min(use.most, a.most)
+	like := splicedPut{Put: put, count: 1}
+	for key := range c.keys {
+		if batch.MayWrite(put, []byte(key)) {
+			like.hits++
+		}
 	}
-	return use
+	return like, -1
+}
+
+func (c *crowd) changeField(s *sum, n int) {
+	use := c.fields[s.field]
+	if use == nil {
+		use = new(fieldUse)
+		c.fields[s.field] = use
+	}
+	if use.sums += n; use.sums == 0 {
+		delete(c.fields, s.field)
+		return
+	}
+	move := wide.plus
+	if n < 0 {
+		move = wide.minus
+	}
+	use.fall, use.rise = move(use.fall, s.fall), move(use.rise, s.rise)
+	least, most := s.bounds()
+	use.raises = changeSorted(use.raises, s.raise, math.MinInt64, n)
+	use.floors = changeSorted(use.floors, least, math.MinInt64, n)
+	use.ceilings = changeSorted(use.ceilings, most, math.MaxInt64, n)
+}
+
+// changeSorted inserts value if n is 1, and otherwise deletes it once, unless it is none.
+func changeSorted(sorted []int64, value, none int64, n int) []int64 {
+	if value == none {
+		return sorted
+	}
+	// It works at the end of any equal values, so that a bound which all parts share moves nothing.
+	end, _ := slices.BinarySearchFunc(sorted, value, func(known, value int64) int {
+		if known <= value {
+			return -1
+		}
+		return 1
+	})
+	if n > 0 {
+		return slices.Insert(sorted, end, value)
+	}
+	return slices.Delete(sorted, end-1, end)
 }
 
 // uses reports whether any of the parts tests key, adds to it, or puts it under a fixed name.
@@ -139,7 +215,7 @@ func (c *crowd) uses(key []byte) bool {
 
 // writes reports whether any of the parts may put key.
 func (c *crowd) writes(key []byte) bool {
-	return c.keys[string(key)].put || slices.ContainsFunc(c.spliced, func(put splicedPut) bool { return batch.MayWrite(put.Put, key) })
+	return c.keys[string(key)].puts > 0 || slices.ContainsFunc(c.spliced, func(put splicedPut) bool { return batch.MayWrite(put.Put, key) })
 }
 
 // disturbs reports whether running f could change what any of the parts tests or puts, or leave a value
@@ -147,24 +223,42 @@ func (c *crowd) writes(key []byte) bool {
 func (c *crowd) disturbs(f *footprint, exists func(key []byte) bool) bool {
 	return slices.ContainsFunc(f.puts, func(put *api.Put) bool {
 		if len(put.KeySplices) > 0 {
-			found, _ := c.splicedLike(put)
-			return found.hits
+			like, _ := c.splicedLike(put)
+			return like.hits > 0
 		}
 		return c.uses(put.Key) || c.writes(put.Key)
 	}) || slices.ContainsFunc(f.tests, func(test *api.Condition) bool {
-		return c.writes(test.Key) || slices.ContainsFunc(c.keys[string(test.Key)].sums, func(theirs *sum) bool { return theirs.alters(test, exists) })
+		return c.writes(test.Key) || c.keys[string(test.Key)].sums.some(func(theirs *sum) bool { return theirs.alters(test, exists) })
 	}) || slices.ContainsFunc(f.sums, func(s *sum) bool {
 		use := c.keys[s.key]
-		return c.writes(s.adds[0].Key) || slices.ContainsFunc(use.sums, func(theirs *sum) bool { return theirs.count != s.count }) ||
-			slices.ContainsFunc(use.tests, func(test *api.Condition) bool { return s.alters(test, exists) })
+		return c.writes(s.GetKey()) || use.sums.some(func(theirs *sum) bool { return theirs.count != s.count }) ||
+			use.tests.some(func(test *api.Condition) bool { return s.alters(test, exists) })
 	})
 }
 
 // admits reports whether every value that a field can reach from the given one, with s and any of the parts, is within the bounds of them all.
 func (c *crowd) admits(s *sum, value int64) bool {
-	use := c.fieldWith(s)
-	lowest, highest := escrow{fall: use.fall, rise: use.rise, raise: use.raise}.reach(value)
+	all := escrow{fall: s.fall, rise: s.rise, raise: s.raise}
+	floor, ceiling := s.bounds()
+	if use := c.fields[s.field]; use != nil {
+		all.fall, all.rise = all.fall.plus(use.fall), all.rise.plus(use.rise)
+		if n := len(use.raises); n > 0 {
+			all.raise = max(all.raise, use.raises[n-1])
+		}
+		if n := len(use.floors); n > 0 {
+			floor = max(floor, use.floors[n-1])
+		}
+		if len(use.ceilings) > 0 {
+			ceiling = min(ceiling, use.ceilings[0])
+		}
+	}
+	lowest, highest := all.reach(value)
 	least, below := lowest.narrow()
 	most, above := highest.narrow()
-	return below == neither && above == neither && use.least <= least && most <= use.most
+	return below == neither && above == neither && floor <= least && most <= ceiling
+}
+
+// holdsFrom is admits with no new part.
+func (c *crowd) holdsFrom(at field, value int64) bool {
+	return c.admits(&sum{field: at, raise: math.MinInt64}, value)
 }

@@ -38,15 +38,75 @@ func crowdMember(dice *rand.Rand) *footprint {
 	return footprintOf(&api.Part{Batch: b, Commuting: true})
 }
 
+func someRecord(dice *rand.Rand) batch.Record {
+	values := []string{"", "text", fmt.Sprint(dice.IntN(9) - 4), fmt.Sprint(dice.IntN(9)-4, dice.IntN(9)-4), fmt.Sprint(int64(math.MaxInt64 - 3))}
+	if value := values[dice.IntN(len(values))]; value != "" {
+		return batch.Record{Value: []byte(value), Version: 1}
+	}
+	return batch.Record{}
+}
+
+// oneRecord is a view in which every key has that record.
+type oneRecord struct {
+	batch.View
+	batch.Record
+}
+
+func (v oneRecord) Get([]byte) (batch.Record, error) { return v.Record, nil }
+
+// mayChange compares a write with each part.
+func mayChange(open []*Record, key []byte, was, now batch.Record) bool {
+	return !slices.ContainsFunc(open, func(r *Record) bool {
+		f := r.footprint
+		return f.putsFixed(key) || slices.ContainsFunc(naming(f.tests, key), func(test *api.Condition) bool { return seesChange(test, was, now) }) ||
+			slices.ContainsFunc(naming(f.sums, key), func(s *sum) bool {
+				before, _ := s.in(was)
+				after, readable := s.in(now)
+				return !readable || after != before && !escrowAt(open, s.field).holdsFrom(after)
+			})
+	})
+}
+
+// BenchmarkOvertaking is a post's check against the debits that are open in its account.
+func BenchmarkOvertaking(b *testing.B) {
+	for _, parts := range []int{4, 100, 2000} {
+		var table Table
+		group, key := []byte("g}"), []byte("g}balance")
+		for n := range parts {
+			id := fmt.Appendf(nil, "g}id/%d", n)
+			r := &Record{Group: group, Standing: Prepared, footprint: footprintOf(&api.Part{Commuting: true, Batch: &api.Batch{
+				Conditions: []*api.Condition{{Key: id}},
+				ThenOps:    []*api.Op{{Op: &api.Op_Put{Put: &api.Put{Key: id}}}, {Op: &api.Op_Add{Add: &api.Add{Key: key, Delta: -5, Min: new(int64(0))}}}},
+			}})}
+			r.ID[0], r.ID[1] = byte(n), byte(n>>8)
+			table.Put(r)
+		}
+		was, now := oneRecord{Record: batch.Record{Value: []byte("1000000"), Version: 1}}, batch.Record{Value: []byte("999999"), Version: 2}
+		b.Run(fmt.Sprint(parts), func(b *testing.B) {
+			for b.Loop() {
+				if may, _ := table.MayOvertake(group, was, func(yield func([]byte, batch.Record) bool) { yield(key, now) }); !may {
+					b.Fatal("it may not overtake")
+				}
+			}
+		})
+	}
+}
+
 func TestACrowdAgreesWithComparingEachPart(t *testing.T) {
 	admitted := 0
 	for seed := range uint64(100_000) {
-		dice, c := rand.New(rand.NewPCG(seed, 0)), &crowd{keys: map[string]keyUse{}, fields: map[field]fieldUse{}}
+		dice, c := rand.New(rand.NewPCG(seed, 0)), newCrowd()
 		exists := func(key []byte) bool { return len(key) == 3 }
 		var open []*Record
-		for range 1 + dice.IntN(4) {
+		for range 1 + dice.IntN(8) {
+			if len(open) > 1 && dice.IntN(2) == 0 {
+				i := dice.IntN(len(open))
+				c.change(open[i].footprint, -1)
+				open = slices.Delete(open, i, i+1)
+				continue
+			}
 			open = append(open, &Record{footprint: crowdMember(dice)})
-			c.add(open[len(open)-1].footprint)
+			c.change(open[len(open)-1].footprint, 1)
 		}
 		f := crowdMember(dice)
 		want := slices.ContainsFunc(open, func(r *Record) bool { return f.disturbs(r.footprint, exists) || r.footprint.disturbs(f, exists) })
@@ -60,13 +120,27 @@ func TestACrowdAgreesWithComparingEachPart(t *testing.T) {
 				}
 			}
 		}
+		key, was, now := []byte([]string{"g}a", "g}a1", "g}b"}[dice.IntN(3)]), someRecord(dice), someRecord(dice)
+		for _, summary := range []*crowd{c, nil} {
+			table := Table{open: map[string][]*Record{"g}": open}, crowds: map[string]*crowd{"g}": summary}}
+			got, _ := table.MayOvertake([]byte("g}"), oneRecord{Record: was}, func(yield func([]byte, batch.Record) bool) { yield(key, now) })
+			if got != mayChange(open, key, was, now) {
+				t.Fatalf("seed %d: with the crowd %v, whether a write may overtake is %v", seed, summary, got)
+			}
+		}
+		for _, r := range open {
+			c.change(r.footprint, -1)
+		}
+		if len(c.keys)+len(c.spliced)+len(c.fields) > 0 {
+			t.Fatalf("seed %d: a crowd with no parts has %+v", seed, c)
+		}
 	}
 	if admitted == 0 {
 		t.Error("the crowd admitted nothing")
 	}
 }
 
-func TestACrowdCoversEveryOpenPartAndStaysSmall(t *testing.T) {
+func TestACrowdHasExactlyTheOpenParts(t *testing.T) {
 	var table Table
 	dice, group := rand.New(rand.NewPCG(1, 0)), []byte("g}")
 	for n := range 20_000 {
@@ -82,7 +156,7 @@ func TestACrowdCoversEveryOpenPartAndStaysSmall(t *testing.T) {
 		if c == nil && len(open) < crowdedFrom {
 			continue
 		}
-		if c == nil || c.size > 3*len(open) || slices.ContainsFunc(open, func(r *Record) bool { return !c.disturbs(r.footprint, nil) }) {
+		if c == nil || len(c.keys) != len(open) || slices.ContainsFunc(open, func(r *Record) bool { return !c.disturbs(r.footprint, nil) }) {
 			t.Fatalf("at step %d, with %d open parts, the crowd is %+v", n, len(open), c)
 		}
 	}

@@ -55,6 +55,15 @@ func (s *sum) append(add *api.Add, padded bool) {
 	s.fall, s.rise = s.fall.plus(widen(min(add.Delta, 0))), s.rise.plus(widen(max(add.Delta, 0)))
 }
 
+// bounds returns the narrowest of its adds' bounds.
+func (s *sum) bounds() (least, most int64) {
+	least, most = math.MinInt64, math.MaxInt64
+	for _, a := range s.adds {
+		least, most = max(least, a.least), min(most, a.most)
+	}
+	return least, most
+}
+
 func (s *sum) changes() bool { return s.fall != wide{} || s.rise != wide{} || s.raise != math.MinInt64 }
 
 // side is an end of the values that a field may have, or the way in which an add fails.

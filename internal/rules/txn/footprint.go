@@ -18,6 +18,13 @@ type footprint struct {
 	spliced []*api.Put
 	// sums has one entry for each field that the part adds to.
 	sums []*sum
+	// credit is isCredit of the part.
+	credit bool
+}
+
+// isCredit reports whether p is a commuting part that lowers nothing, and so takes nothing that a debit needs.
+func isCredit(p *api.Part) bool {
+	return p.Commuting && !slices.ContainsFunc(p.Batch.ThenOps, func(op *api.Op) bool { return op.GetAdd().GetDelta() < 0 })
 }
 
 // footprintOf returns nil for a part that does not commute.
@@ -25,7 +32,7 @@ func footprintOf(p *api.Part) *footprint {
 	if !p.Commuting {
 		return nil
 	}
-	f := &footprint{tests: slices.Clone(p.Batch.Conditions)}
+	f := &footprint{tests: slices.Clone(p.Batch.Conditions), credit: isCredit(p)}
 	ops := p.Batch.ThenOps
 	padded := make([]bool, len(ops))
 	for _, op := range ops {
@@ -85,11 +92,6 @@ func (f *footprint) sumAt(at field) *sum {
 		}
 	}
 	return nil
-}
-
-// uses reports whether f tests key, adds to it, or puts it under a fixed name.
-func (f *footprint) uses(key []byte) bool {
-	return len(naming(f.tests, key))+len(naming(f.sums, key)) > 0 || f.putsFixed(key)
 }
 
 func (f *footprint) putsFixed(key []byte) bool {
@@ -174,34 +176,27 @@ func seesChange(test *api.Condition, was, now batch.Record) bool {
 func (t *Table) MayOvertake(group []byte, data batch.View, writes iter.Seq2[[]byte, batch.Record]) (bool, error) {
 	open, crowd := t.OpenIn(group), t.crowds[string(group)]
 	for key, now := range writes {
-		if crowd != nil && !crowd.uses(key) || !slices.ContainsFunc(open, func(r *Record) bool { return r.footprint.uses(key) }) {
+		var use keyUse
+		if crowd != nil {
+			use = crowd.keys[string(key)]
+		} else {
+			use = useOf(open, key)
+		}
+		if use.unused() {
 			continue
 		}
 		was, err := data.Get(key)
-		if err != nil || !mayChange(open, key, was, now) {
+		if err != nil || use.puts > 0 || use.tests.some(func(test *api.Condition) bool { return seesChange(test, was, now) }) {
 			return false, err
+		}
+		if use.sums.some(func(s *sum) bool {
+			before, _ := s.in(was)
+			after, readable := s.in(now)
+			holds := after == before || crowd != nil && crowd.holdsFrom(s.field, after)
+			return !readable || !holds && !escrowAt(open, s.field).holdsFrom(after)
+		}) {
+			return false, nil
 		}
 	}
 	return true, nil
-}
-
-func mayChange(open []*Record, key []byte, was, now batch.Record) bool {
-	var checked []field
-	for _, r := range open {
-		f := r.footprint
-		if f.putsFixed(key) || slices.ContainsFunc(naming(f.tests, key), func(test *api.Condition) bool { return seesChange(test, was, now) }) {
-			return false
-		}
-		for _, s := range naming(f.sums, key) {
-			if slices.Contains(checked, s.field) {
-				continue
-			}
-			checked = append(checked, s.field)
-			before, _ := s.in(was)
-			if after, readable := s.in(now); !readable || after != before && !escrowAt(open, s.field).holdsFrom(after) {
-				return false
-			}
-		}
-	}
-	return true
 }

@@ -18,6 +18,7 @@ const (
 	byAgeing     = "./rules/txn -run Model/ageing -walks 40000"
 	byRecovery   = "./rules/txn -run Model/recovery -walks 40000"
 	byEpochs     = "./rules/txn -run Rebuilt"
+	byCrowds     = "./rules/txn -run Crowd"
 	byLocks      = "./store/participant"
 	bySimulation = "./testkit/sim -run Scripts/txn -script-seeds 3"
 	byLedgers    = "./testkit/sim -run Scripts/ledger -script-seeds 6"
@@ -42,7 +43,12 @@ var plantedBugs = []struct{ name, file, right, wrong, caught string }{
 	{"nothing is escrowed", "rules/txn/prepare.go", "case r.locked():", "case true:", byModel},
 	{"a read passes a resolution that has not applied", "rules/txn/queue.go", " || c.reads && c.ExcludedByAny(q.Unapplied)", "", byLocks},
 	{"a read does not look again", "store/participant/read.go", "conflict == nil && l.cameAndWent(r, &claim)", "false", byLocks},
-	{"a prepare passes the queue", "rules/txn/queue.go", "if p.holdsBack(c) {", "if false {", byLocks},
+	{"a prepare passes the queue", "rules/txn/queue.go", "if p.holdsBack(c) &&", "if false &&", byLocks},
+	{"credits always pass a debit", "rules/txn/queue.go", "passes := false", "passes := true", byLocks},
+	{"credits never pass a debit", "rules/txn/queue.go", "if c.credit && p.isDebit() {", "if false {", byLocks},
+	{"a debit that is awake holds no credit back", "rules/txn/queue.go", "p.covers(c.group) && !passes", "p.covers(c.group) && !passes && !p.Awake", byLocks},
+	{"a debit wounds no credit", "rules/txn/queue.go", "if c.age.Compare(r.Age) < 0 {", "if c.age.Compare(r.Age) < 0 && (r.locked() || !r.footprint.credit) {", byLocks},
+	{"a crowd keeps the parts that have ended", "rules/txn/table.go", "c.change(r.footprint, -1)", "_ = c", byCrowds},
 	{"a write overtakes whatever it changes", "store/participant/evaluate.go", "err == nil && !may", "err == nil && !may && false", byLocks},
 	{"a new holder loads no locks", "store/serve/pipeline.go", "NewLocks(st.Parts > 0,", "NewLocks(false,", bySimulation},
 	{"a split's right half forgets its parts", "rules/replica/apply.go", "half.Born = s.Head", "half.Born, half.Parts = s.Head, 0", bySimulation},

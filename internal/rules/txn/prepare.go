@@ -82,8 +82,8 @@ func (s *stepper) conflicts(r *Record, open []*Record) (rivals []*Record, err er
 		return nil, err
 	}
 	// As a crowd of one, the part can be compared with another by one lookup for each of that one's keys.
-	alone := newCrowd(0)
-	alone.add(r.footprint)
+	alone := newCrowd()
+	alone.change(r.footprint, 1)
 	for _, other := range open {
 		if other.locked() || alone.disturbs(other.footprint, exists) {
 			rivals = append(rivals, other)

@@ -19,6 +19,8 @@ type Claim struct {
 	shares bool
 	// prepares means that it takes locks of its own, and reads that it does not go through the log.
 	prepares, reads bool
+	// credit means that it prepares a part for which isCredit holds.
+	credit bool
 }
 
 // ClaimOf returns the claim of a request that passed batch.Check with the given shape, and arrives
@@ -29,7 +31,7 @@ func ClaimOf(req *api.Request, shape batch.Shape, nowUnixMilli int64) (Claim, bo
 		return Claim{}, false
 	}
 	if step := batch.StepOf(b); step != nil {
-		return Claim{age: Age{step.BeganUnixMilli, IDOf(req.Id)}, group: step.Group, shares: step.Part.Commuting, prepares: true}, true
+		return Claim{age: Age{step.BeganUnixMilli, IDOf(req.Id)}, group: step.Group, shares: step.Part.Commuting, prepares: true, credit: isCredit(step.Part)}, true
 	}
 	c := Claim{age: Age{BeganUnixMilli: nowUnixMilli}, group: keys.Group(shape.Key), shares: b.Overtake, reads: !shape.Writes}
 	if span, crosses := batch.Crossing(b); crosses {
@@ -59,6 +61,8 @@ func (c *Claim) Continue(earlier *Claim) bool {
 
 // Group returns the key group of a claim that is in only one, and otherwise nil.
 func (c *Claim) Group() []byte { return c.group }
+
+func (c *Claim) isDebit() bool { return c.prepares && c.shares && !c.credit }
 
 func (c *Claim) covers(group []byte) bool {
 	if c.group != nil {
@@ -130,15 +134,28 @@ type Queue[T any] struct {
 func (q *Queue[T]) Places() []*Place[T] { return q.places }
 
 // Blocks reports whether a request with the given claim must wait.
+//
+// A credit passes a waiting debit while a credit older than that debit is still open, or the group has a stuck part.
+// It must not pass for longer: a debit is refused only once the open credits could not fund it, so a stream of them would
+// leave it undecided. The debit wounds those that have passed it when it is next tried, so no circle of waiting lasts.
 func (q *Queue[T]) Blocks(t *Table, c *Claim) bool {
 	if t.excludes(c) || c.reads && c.ExcludedByAny(q.Unapplied) {
 		return true
 	}
+	passes := false
 	for _, p := range q.places {
 		if !c.prepares || p.age.Compare(c.age) >= 0 {
 			break
 		}
-		if p.holdsBack(c) && (p.prepares || !q.waitsForStuck(t, p)) {
+		if c.credit && p.isDebit() {
+			// The places are in order, so a credit that is older than this debit is older than the rest.
+			// A debit holds credits back while it is awake too, or some would slip in each time that it is tried.
+			if p.covers(c.group) && !passes {
+				if passes = t.hasCreditBefore(c.group, p.age) || t.has(q.Stuck[string(c.group)]); !passes {
+					return true
+				}
+			}
+		} else if p.holdsBack(c) && (p.prepares || !q.waitsForStuck(t, p)) {
 			return true
 		}
 	}
@@ -146,10 +163,10 @@ func (q *Queue[T]) Blocks(t *Table, c *Claim) bool {
 }
 
 // waitsForStuck reports whether p would still have to wait if no new part came. To hold those back would then only
-// stall the groups that p covers. A prepare holds them back even so, since the order of prepares is what breaks circles.
+// stall the groups that p covers. A prepare holds all but credits back even so, or they could take what it waits for.
 func (q *Queue[T]) waitsForStuck(t *Table, p *Place[T]) bool {
 	keepsOut := func(r *Record) bool {
-		return r != nil && t.Find(r.Group, r.ID) == r && (p.Contended || p.excludedBy(r))
+		return t.has(r) && (p.Contended || p.excludedBy(r))
 	}
 	if p.group != nil {
 		return keepsOut(q.Stuck[string(p.group)])

@@ -41,6 +41,9 @@ func (t *Table) OldestOpen() clock.Timestamp {
 // Find returns the record that a transaction has in a group, or nil.
 func (t *Table) Find(group []byte, id ID) *Record { return t.records[recordKey{string(group), id}] }
 
+// has reports whether r, which may be nil, is still in t.
+func (t *Table) has(r *Record) bool { return r != nil && t.Find(r.Group, r.ID) == r }
+
 // OpenIn returns a group's open parts. The slice is good until the table changes.
 func (t *Table) OpenIn(group []byte) []*Record { return t.open[string(group)] }
 
@@ -94,6 +97,9 @@ func (t *Table) remove(r *Record) {
 	default:
 		i := slices.Index(open, r)
 		t.open[group] = slices.Delete(open, i, i+1)
+		if c := t.crowds[group]; c != nil {
+			c.change(r.footprint, -1)
+		}
 	}
 }
 
@@ -111,6 +117,11 @@ func (t *Table) excludes(c *Claim) bool {
 		}
 	}
 	return false
+}
+
+// hasCreditBefore reports whether a group has an open credit that is older than the given age.
+func (t *Table) hasCreditBefore(group []byte, age Age) bool {
+	return slices.ContainsFunc(t.OpenIn(group), func(r *Record) bool { return !r.locked() && r.footprint.credit && r.Compare(age) < 0 })
 }
 
 // touches reports whether span, which may be empty, has any key of group.

@@ -128,16 +128,11 @@ func TestAPrepareThatWaitsForAStuckPartAndLaterOnes(t *testing.T) {
 	h.runs(h.prepare(-1, true, -6))
 	h.set.Tend(began)
 	h.set.Tend(began.Add(maxWait))
-	debit, credit := h.waits(h.prepare(1, true, -6)), h.prepare(2, true, 1)
+	debit := h.waits(h.prepare(1, true, -6))
 	h.runs(h.prepareIn("b}", 3))
-	var bug error
-	if !h.try(credit, nil) {
-		bug = errors.New("a credit waited behind a debit that waits for a stuck part")
-	}
-	known.Failure(t, "waiting-debit-stalls-credits", bug)
+	h.runs(h.prepare(2, true, 1))
+	later := h.waits(h.prepare(4, true, -1))
+	h.runs(h.prepare(5, true, 1))
 	h.runs(commit(-1))
-	h.runs(debit)
-	if bug != nil && !slices.Contains(h.resumed, credit) {
-		t.Error("the credit outwaited the debit")
-	}
+	h.expectResumed(debit, later)
 }
