@@ -2063,6 +2063,7 @@ type OpResult struct {
 	// Set for a Scan that asked, except by nodes of release 0.3 and earlier.
 	PendingPuts   *PendingPuts `protobuf:"bytes,8,opt,name=pending_puts,json=pendingPuts,proto3" json:"pending_puts,omitempty"`
 	Posted        *Posted      `protobuf:"bytes,9,opt,name=posted,proto3" json:"posted,omitempty"`
+	Reply         *LedgerReply `protobuf:"bytes,10,opt,name=reply,proto3" json:"reply,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2156,6 +2157,13 @@ func (x *OpResult) GetPendingPuts() *PendingPuts {
 func (x *OpResult) GetPosted() *Posted {
 	if x != nil {
 		return x.Posted
+	}
+	return nil
+}
+
+func (x *OpResult) GetReply() *LedgerReply {
+	if x != nil {
+		return x.Reply
 	}
 	return nil
 }
@@ -2603,7 +2611,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\vBatchResult\x12\x1c\n" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x12)\n" +
 	"\x10failed_condition\x18\x02 \x01(\rR\x0ffailedCondition\x122\n" +
-	"\aresults\x18\x03 \x03(\v2\x18.leasekeeper.v1.OpResultR\aresults\"\x87\x03\n" +
+	"\aresults\x18\x03 \x03(\v2\x18.leasekeeper.v1.OpResultR\aresults\"\xba\x03\n" +
 	"\bOpResult\x12*\n" +
 	"\x03kvs\x18\x01 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x03kvs\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x16\n" +
@@ -2613,7 +2621,9 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x05known\x18\x06 \x03(\rR\x05known\x12C\n" +
 	"\vtransaction\x18\a \x01(\v2!.leasekeeper.v1.TransactionResultR\vtransaction\x12>\n" +
 	"\fpending_puts\x18\b \x01(\v2\x1b.leasekeeper.v1.PendingPutsR\vpendingPuts\x12.\n" +
-	"\x06posted\x18\t \x01(\v2\x16.leasekeeper.v1.PostedR\x06posted\"+\n" +
+	"\x06posted\x18\t \x01(\v2\x16.leasekeeper.v1.PostedR\x06posted\x121\n" +
+	"\x05reply\x18\n" +
+	" \x01(\v2\x1b.leasekeeper.v1.LedgerReplyR\x05reply\"+\n" +
 	"\vPendingPuts\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\rR\tpositions\"\xa5\x01\n" +
 	"\x11TransactionResult\x12\x1c\n" +
@@ -2709,6 +2719,7 @@ var file_leasekeeper_v1_batch_proto_goTypes = []any{
 	(*KeyValue)(nil),          // 28: leasekeeper.v1.KeyValue
 	(*LedgerOp)(nil),          // 29: leasekeeper.v1.LedgerOp
 	(*Posted)(nil),            // 30: leasekeeper.v1.Posted
+	(*LedgerReply)(nil),       // 31: leasekeeper.v1.LedgerReply
 }
 var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	4,  // 0: leasekeeper.v1.Batch.conditions:type_name -> leasekeeper.v1.Condition
@@ -2747,13 +2758,14 @@ var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	26, // 33: leasekeeper.v1.OpResult.transaction:type_name -> leasekeeper.v1.TransactionResult
 	25, // 34: leasekeeper.v1.OpResult.pending_puts:type_name -> leasekeeper.v1.PendingPuts
 	30, // 35: leasekeeper.v1.OpResult.posted:type_name -> leasekeeper.v1.Posted
-	27, // 36: leasekeeper.v1.TransactionResult.parts:type_name -> leasekeeper.v1.PartResult
-	23, // 37: leasekeeper.v1.PartResult.result:type_name -> leasekeeper.v1.BatchResult
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	31, // 36: leasekeeper.v1.OpResult.reply:type_name -> leasekeeper.v1.LedgerReply
+	27, // 37: leasekeeper.v1.TransactionResult.parts:type_name -> leasekeeper.v1.PartResult
+	23, // 38: leasekeeper.v1.PartResult.result:type_name -> leasekeeper.v1.BatchResult
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_batch_proto_init() }

@@ -21,6 +21,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// LedgerSupport says how much of a call of the ledger a client should leave to the nodes.
+type LedgerSupport int32
+
+const (
+	// The upgrade from release 0.4 is not final, so it must use general operations.
+	LedgerSupport_LEDGER_SUPPORT_NONE LedgerSupport = 0
+	// It has leaseholders evaluate posts and reads, and does the rest by itself.
+	LedgerSupport_LEDGER_SUPPORT_OPS LedgerSupport = 1
+	// It sends each call whole.
+	LedgerSupport_LEDGER_SUPPORT_CALLS LedgerSupport = 2
+)
+
+// Enum value maps for LedgerSupport.
+var (
+	LedgerSupport_name = map[int32]string{
+		0: "LEDGER_SUPPORT_NONE",
+		1: "LEDGER_SUPPORT_OPS",
+		2: "LEDGER_SUPPORT_CALLS",
+	}
+	LedgerSupport_value = map[string]int32{
+		"LEDGER_SUPPORT_NONE":  0,
+		"LEDGER_SUPPORT_OPS":   1,
+		"LEDGER_SUPPORT_CALLS": 2,
+	}
+)
+
+func (x LedgerSupport) Enum() *LedgerSupport {
+	p := new(LedgerSupport)
+	*p = x
+	return p
+}
+
+func (x LedgerSupport) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LedgerSupport) Descriptor() protoreflect.EnumDescriptor {
+	return file_leasekeeper_v1_ledger_op_proto_enumTypes[0].Descriptor()
+}
+
+func (LedgerSupport) Type() protoreflect.EnumType {
+	return &file_leasekeeper_v1_ledger_op_proto_enumTypes[0]
+}
+
+func (x LedgerSupport) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LedgerSupport.Descriptor instead.
+func (LedgerSupport) EnumDescriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{0}
+}
+
 // HoldsEnded says which of the account's expired holds the sender has just recorded the end of.
 type HoldsEnded int32
 
@@ -57,11 +110,11 @@ func (x HoldsEnded) String() string {
 }
 
 func (HoldsEnded) Descriptor() protoreflect.EnumDescriptor {
-	return file_leasekeeper_v1_ledger_op_proto_enumTypes[0].Descriptor()
+	return file_leasekeeper_v1_ledger_op_proto_enumTypes[1].Descriptor()
 }
 
 func (HoldsEnded) Type() protoreflect.EnumType {
-	return &file_leasekeeper_v1_ledger_op_proto_enumTypes[0]
+	return &file_leasekeeper_v1_ledger_op_proto_enumTypes[1]
 }
 
 func (x HoldsEnded) Number() protoreflect.EnumNumber {
@@ -70,7 +123,7 @@ func (x HoldsEnded) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HoldsEnded.Descriptor instead.
 func (HoldsEnded) EnumDescriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{0}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{1}
 }
 
 type Verdict int32
@@ -110,11 +163,11 @@ func (x Verdict) String() string {
 }
 
 func (Verdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_leasekeeper_v1_ledger_op_proto_enumTypes[1].Descriptor()
+	return file_leasekeeper_v1_ledger_op_proto_enumTypes[2].Descriptor()
 }
 
 func (Verdict) Type() protoreflect.EnumType {
-	return &file_leasekeeper_v1_ledger_op_proto_enumTypes[1]
+	return &file_leasekeeper_v1_ledger_op_proto_enumTypes[2]
 }
 
 func (x Verdict) Number() protoreflect.EnumNumber {
@@ -123,7 +176,7 @@ func (x Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict.Descriptor instead.
 func (Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{1}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{2}
 }
 
 // Obstacle is why a post has no answer. The post has changed nothing.
@@ -200,11 +253,11 @@ func (x Obstacle) String() string {
 }
 
 func (Obstacle) Descriptor() protoreflect.EnumDescriptor {
-	return file_leasekeeper_v1_ledger_op_proto_enumTypes[2].Descriptor()
+	return file_leasekeeper_v1_ledger_op_proto_enumTypes[3].Descriptor()
 }
 
 func (Obstacle) Type() protoreflect.EnumType {
-	return &file_leasekeeper_v1_ledger_op_proto_enumTypes[2]
+	return &file_leasekeeper_v1_ledger_op_proto_enumTypes[3]
 }
 
 func (x Obstacle) Number() protoreflect.EnumNumber {
@@ -213,7 +266,7 @@ func (x Obstacle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Obstacle.Descriptor instead.
 func (Obstacle) EnumDescriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{2}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{3}
 }
 
 // LedgerOp is a call of the ledger that the account's leaseholder evaluates. It is alone in its
@@ -230,7 +283,10 @@ type LedgerOp struct {
 	//	*LedgerOp_Posts
 	//	*LedgerOp_Balance
 	//	*LedgerOp_Entries
-	Call          isLedgerOp_Call `protobuf_oneof:"call"`
+	//	*LedgerOp_Whole
+	Call isLedgerOp_Call `protobuf_oneof:"call"`
+	// How long the caller will wait, if a node has to make further requests for the call. The default is 15 s.
+	TimeoutMillis uint32 `protobuf:"varint,6,opt,name=timeout_millis,json=timeoutMillis,proto3" json:"timeout_millis,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,6 +362,22 @@ func (x *LedgerOp) GetEntries() *ReadEntries {
 	return nil
 }
 
+func (x *LedgerOp) GetWhole() *LedgerCall {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerOp_Whole); ok {
+			return x.Whole
+		}
+	}
+	return nil
+}
+
+func (x *LedgerOp) GetTimeoutMillis() uint32 {
+	if x != nil {
+		return x.TimeoutMillis
+	}
+	return 0
+}
+
 type isLedgerOp_Call interface {
 	isLedgerOp_Call()
 }
@@ -325,11 +397,18 @@ type LedgerOp_Entries struct {
 	Entries *ReadEntries `protobuf:"bytes,4,opt,name=entries,proto3,oneof"`
 }
 
+type LedgerOp_Whole struct {
+	// The result is in OpResult.reply.
+	Whole *LedgerCall `protobuf:"bytes,5,opt,name=whole,proto3,oneof"`
+}
+
 func (*LedgerOp_Posts) isLedgerOp_Call() {}
 
 func (*LedgerOp_Balance) isLedgerOp_Call() {}
 
 func (*LedgerOp_Entries) isLedgerOp_Call() {}
+
+func (*LedgerOp_Whole) isLedgerOp_Call() {}
 
 type ReadBalance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -435,7 +514,8 @@ type Posts struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 1,024.
 	Posts []*Post `protobuf:"bytes,1,rep,name=posts,proto3" json:"posts,omitempty"`
-	// It needs the right to write the account's keys.
+	// It needs the right to write the account's keys. Without it the holder's node clears every
+	// obstacle but OBSTACLE_CLOSED and OBSTACLE_REVISION, and may fail as for a LedgerCall.
 	Upkeep *Upkeep `protobuf:"bytes,2,opt,name=upkeep,proto3" json:"upkeep,omitempty"`
 	// If set, nothing is posted once the group's revision has reached this, as it has after a recovery.
 	BeforeRevision int64 `protobuf:"varint,3,opt,name=before_revision,json=beforeRevision,proto3" json:"before_revision,omitempty"`
@@ -767,8 +847,10 @@ type FirstAnswer struct {
 	Repeat  bool  `protobuf:"varint,4,opt,name=repeat,proto3" json:"repeat,omitempty"`
 	// For a hold that has been placed.
 	ExpiresUnixMilli int64 `protobuf:"varint,5,opt,name=expires_unix_milli,json=expiresUnixMilli,proto3" json:"expires_unix_milli,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For the repeat of a hold that has ended: its state.
+	HoldEnded     string `protobuf:"bytes,6,opt,name=hold_ended,json=holdEnded,proto3" json:"hold_ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FirstAnswer) Reset() {
@@ -836,16 +918,939 @@ func (x *FirstAnswer) GetExpiresUnixMilli() int64 {
 	return 0
 }
 
+func (x *FirstAnswer) GetHoldEnded() string {
+	if x != nil {
+		return x.HoldEnded
+	}
+	return ""
+}
+
+// LedgerCall is a call that can take several requests. The node that receives it makes those with its own
+// rights. A final error is in the reply, and any other has CODE_LEDGER, unless a retry may cure it.
+type LedgerCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Call:
+	//
+	//	*LedgerCall_Transfer
+	//	*LedgerCall_Void
+	//	*LedgerCall_Open
+	//	*LedgerCall_Close
+	//	*LedgerCall_State
+	//	*LedgerCall_Lookup
+	//	*LedgerCall_Older
+	//	*LedgerCall_Statement
+	//	*LedgerCall_Period
+	Call          isLedgerCall_Call `protobuf_oneof:"call"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerCall) Reset() {
+	*x = LedgerCall{}
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerCall) ProtoMessage() {}
+
+func (x *LedgerCall) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerCall.ProtoReflect.Descriptor instead.
+func (*LedgerCall) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LedgerCall) GetCall() isLedgerCall_Call {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
+func (x *LedgerCall) GetTransfer() *TransferCall {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerCall_Transfer); ok {
+			return x.Transfer
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCall) GetVoid() []byte {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerCall_Void); ok {
+			return x.Void
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCall) GetOpen() []byte {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerCall_Open); ok {
+			return x.Open
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCall) GetClose() *NoArguments {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerCall_Close); ok {
+			return x.Close
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCall) GetState() *NoArguments {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerCall_State); ok {
+			return x.State
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCall) GetLookup() []byte {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerCall_Lookup); ok {
+			return x.Lookup
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCall) GetOlder() *OlderCall {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerCall_Older); ok {
+			return x.Older
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCall) GetStatement() *StatementCall {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerCall_Statement); ok {
+			return x.Statement
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCall) GetPeriod() *PeriodCall {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerCall_Period); ok {
+			return x.Period
+		}
+	}
+	return nil
+}
+
+type isLedgerCall_Call interface {
+	isLedgerCall_Call()
+}
+
+type LedgerCall_Transfer struct {
+	// These need the right to write, and a request ID.
+	Transfer *TransferCall `protobuf:"bytes,1,opt,name=transfer,proto3,oneof"`
+}
+
+type LedgerCall_Void struct {
+	// The hold's ID.
+	Void []byte `protobuf:"bytes,2,opt,name=void,proto3,oneof"`
+}
+
+type LedgerCall_Open struct {
+	// The currency.
+	Open []byte `protobuf:"bytes,3,opt,name=open,proto3,oneof"`
+}
+
+type LedgerCall_Close struct {
+	Close *NoArguments `protobuf:"bytes,4,opt,name=close,proto3,oneof"`
+}
+
+type LedgerCall_State struct {
+	// These need only the right to read.
+	State *NoArguments `protobuf:"bytes,5,opt,name=state,proto3,oneof"`
+}
+
+type LedgerCall_Lookup struct {
+	// The post's ID.
+	Lookup []byte `protobuf:"bytes,6,opt,name=lookup,proto3,oneof"`
+}
+
+type LedgerCall_Older struct {
+	Older *OlderCall `protobuf:"bytes,7,opt,name=older,proto3,oneof"`
+}
+
+type LedgerCall_Statement struct {
+	Statement *StatementCall `protobuf:"bytes,8,opt,name=statement,proto3,oneof"`
+}
+
+type LedgerCall_Period struct {
+	Period *PeriodCall `protobuf:"bytes,9,opt,name=period,proto3,oneof"`
+}
+
+func (*LedgerCall_Transfer) isLedgerCall_Call() {}
+
+func (*LedgerCall_Void) isLedgerCall_Call() {}
+
+func (*LedgerCall_Open) isLedgerCall_Call() {}
+
+func (*LedgerCall_Close) isLedgerCall_Call() {}
+
+func (*LedgerCall_State) isLedgerCall_Call() {}
+
+func (*LedgerCall_Lookup) isLedgerCall_Call() {}
+
+func (*LedgerCall_Older) isLedgerCall_Call() {}
+
+func (*LedgerCall_Statement) isLedgerCall_Call() {}
+
+func (*LedgerCall_Period) isLedgerCall_Call() {}
+
+type NoArguments struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NoArguments) Reset() {
+	*x = NoArguments{}
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NoArguments) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NoArguments) ProtoMessage() {}
+
+func (x *NoArguments) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NoArguments.ProtoReflect.Descriptor instead.
+func (*NoArguments) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{9}
+}
+
+type TransferCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    []byte                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The first is in LedgerOp.account.
+	Legs []*LegCall `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
+	Data []byte     `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// For a capture: the hold's ID, and the position of the leg that it pays for.
+	Hold          []byte `protobuf:"bytes,4,opt,name=hold,proto3" json:"hold,omitempty"`
+	Payer         uint32 `protobuf:"varint,5,opt,name=payer,proto3" json:"payer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransferCall) Reset() {
+	*x = TransferCall{}
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferCall) ProtoMessage() {}
+
+func (x *TransferCall) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferCall.ProtoReflect.Descriptor instead.
+func (*TransferCall) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *TransferCall) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *TransferCall) GetLegs() []*LegCall {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
+func (x *TransferCall) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *TransferCall) GetHold() []byte {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+func (x *TransferCall) GetPayer() uint32 {
+	if x != nil {
+		return x.Payer
+	}
+	return 0
+}
+
+type LegCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in LedgerOp.
+	Account []byte `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Amount  int64  `protobuf:"zigzag64,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	Floor   *int64 `protobuf:"zigzag64,3,opt,name=floor,proto3,oneof" json:"floor,omitempty"`
+	// What an earlier reply has said of the account. A node that knows nothing of it, as after
+	// a failover, then need not read it first. The transaction tests this, so it may be wrong.
+	Hint          *AccountHint `protobuf:"bytes,4,opt,name=hint,proto3" json:"hint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LegCall) Reset() {
+	*x = LegCall{}
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegCall) ProtoMessage() {}
+
+func (x *LegCall) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegCall.ProtoReflect.Descriptor instead.
+func (*LegCall) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *LegCall) GetAccount() []byte {
+	if x != nil {
+		return x.Account
+	}
+	return nil
+}
+
+func (x *LegCall) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *LegCall) GetFloor() int64 {
+	if x != nil && x.Floor != nil {
+		return *x.Floor
+	}
+	return 0
+}
+
+func (x *LegCall) GetHint() *AccountHint {
+	if x != nil {
+		return x.Hint
+	}
+	return nil
+}
+
+type AccountHint struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Currency string                 `protobuf:"bytes,1,opt,name=currency,proto3" json:"currency,omitempty"`
+	// The account has had a hold.
+	Holding       bool `protobuf:"varint,2,opt,name=holding,proto3" json:"holding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountHint) Reset() {
+	*x = AccountHint{}
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountHint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountHint) ProtoMessage() {}
+
+func (x *AccountHint) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountHint.ProtoReflect.Descriptor instead.
+func (*AccountHint) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *AccountHint) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *AccountHint) GetHolding() bool {
+	if x != nil {
+		return x.Holding
+	}
+	return false
+}
+
+// OlderCall asks for one page of a list, from the entry with the number last, which has been archived.
+type OlderCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Last          int64                  `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`
+	Limit         uint32                 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	MaxBytes      int64                  `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OlderCall) Reset() {
+	*x = OlderCall{}
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OlderCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OlderCall) ProtoMessage() {}
+
+func (x *OlderCall) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OlderCall.ProtoReflect.Descriptor instead.
+func (*OlderCall) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *OlderCall) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *OlderCall) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *OlderCall) GetMaxBytes() int64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+// StatementCall asks for one page of the entries that follow a bookmark, up to last.
+type StatementCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         *Bookmark              `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	Last          int64                  `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	Dated         bool                   `protobuf:"varint,3,opt,name=dated,proto3" json:"dated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StatementCall) Reset() {
+	*x = StatementCall{}
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StatementCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StatementCall) ProtoMessage() {}
+
+func (x *StatementCall) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StatementCall.ProtoReflect.Descriptor instead.
+func (*StatementCall) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *StatementCall) GetAfter() *Bookmark {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *StatementCall) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *StatementCall) GetDated() bool {
+	if x != nil {
+		return x.Dated
+	}
+	return false
+}
+
+// Bookmark is that of package ledger.
+type Bookmark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         int64                  `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          int64                  `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	Hash          int64                  `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	Seal          uint64                 `protobuf:"fixed64,4,opt,name=seal,proto3" json:"seal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Bookmark) Reset() {
+	*x = Bookmark{}
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Bookmark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Bookmark) ProtoMessage() {}
+
+func (x *Bookmark) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Bookmark.ProtoReflect.Descriptor instead.
+func (*Bookmark) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Bookmark) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Bookmark) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *Bookmark) GetHash() int64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *Bookmark) GetSeal() uint64 {
+	if x != nil {
+		return x.Seal
+	}
+	return 0
+}
+
+// PeriodCall has two days, counted from 1970.
+type PeriodCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1,opt,name=from,proto3" json:"from,omitempty"`
+	To            int64                  `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeriodCall) Reset() {
+	*x = PeriodCall{}
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeriodCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeriodCall) ProtoMessage() {}
+
+func (x *PeriodCall) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeriodCall.ProtoReflect.Descriptor instead.
+func (*PeriodCall) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *PeriodCall) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *PeriodCall) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+// LedgerReply has whichever fields answer its call.
+type LedgerReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A final error: its text, and a bit for each error that it matches, as listed in ledger/delegate.go.
+	Failure     string `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	FailureBits uint32 `protobuf:"varint,2,opt,name=failure_bits,json=failureBits,proto3" json:"failure_bits,omitempty"`
+	// One of each for each leg.
+	Receipts []*FirstAnswer `protobuf:"bytes,3,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Hints    []*AccountHint `protobuf:"bytes,10,rep,name=hints,proto3" json:"hints,omitempty"`
+	Account  *Account       `protobuf:"bytes,4,opt,name=account,proto3" json:"account,omitempty"`
+	Entries  []*EntryLine   `protobuf:"bytes,5,rep,name=entries,proto3" json:"entries,omitempty"`
+	// Where a page of a statement ends.
+	Bookmark *Bookmark `protobuf:"bytes,6,opt,name=bookmark,proto3" json:"bookmark,omitempty"`
+	// The numbers of a period's first entry, and of the last of a period or a statement.
+	First int64 `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
+	Last  int64 `protobuf:"varint,8,opt,name=last,proto3" json:"last,omitempty"`
+	// The period is over.
+	Final         bool `protobuf:"varint,9,opt,name=final,proto3" json:"final,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerReply) Reset() {
+	*x = LedgerReply{}
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerReply) ProtoMessage() {}
+
+func (x *LedgerReply) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerReply.ProtoReflect.Descriptor instead.
+func (*LedgerReply) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *LedgerReply) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *LedgerReply) GetFailureBits() uint32 {
+	if x != nil {
+		return x.FailureBits
+	}
+	return 0
+}
+
+func (x *LedgerReply) GetReceipts() []*FirstAnswer {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+func (x *LedgerReply) GetHints() []*AccountHint {
+	if x != nil {
+		return x.Hints
+	}
+	return nil
+}
+
+func (x *LedgerReply) GetAccount() *Account {
+	if x != nil {
+		return x.Account
+	}
+	return nil
+}
+
+func (x *LedgerReply) GetEntries() []*EntryLine {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *LedgerReply) GetBookmark() *Bookmark {
+	if x != nil {
+		return x.Bookmark
+	}
+	return nil
+}
+
+func (x *LedgerReply) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *LedgerReply) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+func (x *LedgerReply) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
+}
+
+// EntryLine is as LedgerEntry, with its date counted from 1970.
+type EntryLine struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Seq           int64                  `protobuf:"varint,1,opt,name=seq,proto3" json:"seq,omitempty"`
+	Id            []byte                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Amount        int64                  `protobuf:"zigzag64,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	Balance       int64                  `protobuf:"zigzag64,4,opt,name=balance,proto3" json:"balance,omitempty"`
+	Data          []byte                 `protobuf:"bytes,5,opt,name=data,proto3" json:"data,omitempty"`
+	UnixMilli     *int64                 `protobuf:"varint,6,opt,name=unix_milli,json=unixMilli,proto3,oneof" json:"unix_milli,omitempty"`
+	Transfer      string                 `protobuf:"bytes,7,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	Capture       bool                   `protobuf:"varint,8,opt,name=capture,proto3" json:"capture,omitempty"`
+	Date          int64                  `protobuf:"varint,9,opt,name=date,proto3" json:"date,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryLine) Reset() {
+	*x = EntryLine{}
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryLine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryLine) ProtoMessage() {}
+
+func (x *EntryLine) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryLine.ProtoReflect.Descriptor instead.
+func (*EntryLine) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *EntryLine) GetSeq() int64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
+func (x *EntryLine) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *EntryLine) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *EntryLine) GetBalance() int64 {
+	if x != nil {
+		return x.Balance
+	}
+	return 0
+}
+
+func (x *EntryLine) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *EntryLine) GetUnixMilli() int64 {
+	if x != nil && x.UnixMilli != nil {
+		return *x.UnixMilli
+	}
+	return 0
+}
+
+func (x *EntryLine) GetTransfer() string {
+	if x != nil {
+		return x.Transfer
+	}
+	return ""
+}
+
+func (x *EntryLine) GetCapture() bool {
+	if x != nil {
+		return x.Capture
+	}
+	return false
+}
+
+func (x *EntryLine) GetDate() int64 {
+	if x != nil {
+		return x.Date
+	}
+	return 0
+}
+
 var File_leasekeeper_v1_ledger_op_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\n" +
-	"\x1eleasekeeper/v1/ledger_op.proto\x12\x0eleasekeeper.v1\"\xcd\x01\n" +
+	"\x1eleasekeeper/v1/ledger_op.proto\x12\x0eleasekeeper.v1\x1a\x1bleasekeeper/v1/ledger.proto\"\xa8\x02\n" +
 	"\bLedgerOp\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12-\n" +
 	"\x05posts\x18\x02 \x01(\v2\x15.leasekeeper.v1.PostsH\x00R\x05posts\x127\n" +
 	"\abalance\x18\x03 \x01(\v2\x1b.leasekeeper.v1.ReadBalanceH\x00R\abalance\x127\n" +
-	"\aentries\x18\x04 \x01(\v2\x1b.leasekeeper.v1.ReadEntriesH\x00R\aentriesB\x06\n" +
+	"\aentries\x18\x04 \x01(\v2\x1b.leasekeeper.v1.ReadEntriesH\x00R\aentries\x122\n" +
+	"\x05whole\x18\x05 \x01(\v2\x1a.leasekeeper.v1.LedgerCallH\x00R\x05whole\x12%\n" +
+	"\x0etimeout_millis\x18\x06 \x01(\rR\rtimeoutMillisB\x06\n" +
 	"\x04call\"\r\n" +
 	"\vReadBalance\"M\n" +
 	"\vReadEntries\x12\x14\n" +
@@ -881,13 +1886,88 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\awritten\x18\x04 \x01(\x03R\awritten\x12\x14\n" +
 	"\x05added\x18\x05 \x01(\x03R\x05added\x12\x16\n" +
 	"\x06copied\x18\x06 \x01(\x03R\x06copied\x12\x18\n" +
-	"\aholding\x18\a \x01(\bR\aholding\"\xb2\x01\n" +
+	"\aholding\x18\a \x01(\bR\aholding\"\xd1\x01\n" +
 	"\vFirstAnswer\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.leasekeeper.v1.VerdictR\averdict\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x03R\x03seq\x12\x18\n" +
 	"\abalance\x18\x03 \x01(\x12R\abalance\x12\x16\n" +
 	"\x06repeat\x18\x04 \x01(\bR\x06repeat\x12,\n" +
-	"\x12expires_unix_milli\x18\x05 \x01(\x03R\x10expiresUnixMilli*T\n" +
+	"\x12expires_unix_milli\x18\x05 \x01(\x03R\x10expiresUnixMilli\x12\x1d\n" +
+	"\n" +
+	"hold_ended\x18\x06 \x01(\tR\tholdEnded\"\xa8\x03\n" +
+	"\n" +
+	"LedgerCall\x12:\n" +
+	"\btransfer\x18\x01 \x01(\v2\x1c.leasekeeper.v1.TransferCallH\x00R\btransfer\x12\x14\n" +
+	"\x04void\x18\x02 \x01(\fH\x00R\x04void\x12\x14\n" +
+	"\x04open\x18\x03 \x01(\fH\x00R\x04open\x123\n" +
+	"\x05close\x18\x04 \x01(\v2\x1b.leasekeeper.v1.NoArgumentsH\x00R\x05close\x123\n" +
+	"\x05state\x18\x05 \x01(\v2\x1b.leasekeeper.v1.NoArgumentsH\x00R\x05state\x12\x18\n" +
+	"\x06lookup\x18\x06 \x01(\fH\x00R\x06lookup\x121\n" +
+	"\x05older\x18\a \x01(\v2\x19.leasekeeper.v1.OlderCallH\x00R\x05older\x12=\n" +
+	"\tstatement\x18\b \x01(\v2\x1d.leasekeeper.v1.StatementCallH\x00R\tstatement\x124\n" +
+	"\x06period\x18\t \x01(\v2\x1a.leasekeeper.v1.PeriodCallH\x00R\x06periodB\x06\n" +
+	"\x04call\"\r\n" +
+	"\vNoArguments\"\x89\x01\n" +
+	"\fTransferCall\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12+\n" +
+	"\x04legs\x18\x02 \x03(\v2\x17.leasekeeper.v1.LegCallR\x04legs\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
+	"\x04hold\x18\x04 \x01(\fR\x04hold\x12\x14\n" +
+	"\x05payer\x18\x05 \x01(\rR\x05payer\"\x91\x01\n" +
+	"\aLegCall\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x12R\x06amount\x12\x19\n" +
+	"\x05floor\x18\x03 \x01(\x12H\x00R\x05floor\x88\x01\x01\x12/\n" +
+	"\x04hint\x18\x04 \x01(\v2\x1b.leasekeeper.v1.AccountHintR\x04hintB\b\n" +
+	"\x06_floor\"C\n" +
+	"\vAccountHint\x12\x1a\n" +
+	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x18\n" +
+	"\aholding\x18\x02 \x01(\bR\aholding\"R\n" +
+	"\tOlderCall\x12\x12\n" +
+	"\x04last\x18\x01 \x01(\x03R\x04last\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1b\n" +
+	"\tmax_bytes\x18\x03 \x01(\x03R\bmaxBytes\"i\n" +
+	"\rStatementCall\x12.\n" +
+	"\x05after\x18\x01 \x01(\v2\x18.leasekeeper.v1.BookmarkR\x05after\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x03R\x04last\x12\x14\n" +
+	"\x05dated\x18\x03 \x01(\bR\x05dated\"\\\n" +
+	"\bBookmark\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x03R\x04last\x12\x12\n" +
+	"\x04hash\x18\x03 \x01(\x10R\x04hash\x12\x12\n" +
+	"\x04seal\x18\x04 \x01(\x06R\x04seal\"0\n" +
+	"\n" +
+	"PeriodCall\x12\x12\n" +
+	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\x94\x03\n" +
+	"\vLedgerReply\x12\x18\n" +
+	"\afailure\x18\x01 \x01(\tR\afailure\x12!\n" +
+	"\ffailure_bits\x18\x02 \x01(\rR\vfailureBits\x127\n" +
+	"\breceipts\x18\x03 \x03(\v2\x1b.leasekeeper.v1.FirstAnswerR\breceipts\x121\n" +
+	"\x05hints\x18\n" +
+	" \x03(\v2\x1b.leasekeeper.v1.AccountHintR\x05hints\x121\n" +
+	"\aaccount\x18\x04 \x01(\v2\x17.leasekeeper.v1.AccountR\aaccount\x123\n" +
+	"\aentries\x18\x05 \x03(\v2\x19.leasekeeper.v1.EntryLineR\aentries\x124\n" +
+	"\bbookmark\x18\x06 \x01(\v2\x18.leasekeeper.v1.BookmarkR\bbookmark\x12\x14\n" +
+	"\x05first\x18\a \x01(\x03R\x05first\x12\x12\n" +
+	"\x04last\x18\b \x01(\x03R\x04last\x12\x14\n" +
+	"\x05final\x18\t \x01(\bR\x05final\"\xf0\x01\n" +
+	"\tEntryLine\x12\x10\n" +
+	"\x03seq\x18\x01 \x01(\x03R\x03seq\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x12R\x06amount\x12\x18\n" +
+	"\abalance\x18\x04 \x01(\x12R\abalance\x12\x12\n" +
+	"\x04data\x18\x05 \x01(\fR\x04data\x12\"\n" +
+	"\n" +
+	"unix_milli\x18\x06 \x01(\x03H\x00R\tunixMilli\x88\x01\x01\x12\x1a\n" +
+	"\btransfer\x18\a \x01(\tR\btransfer\x12\x18\n" +
+	"\acapture\x18\b \x01(\bR\acapture\x12\x12\n" +
+	"\x04date\x18\t \x01(\x03R\x04dateB\r\n" +
+	"\v_unix_milli*Z\n" +
+	"\rLedgerSupport\x12\x17\n" +
+	"\x13LEDGER_SUPPORT_NONE\x10\x00\x12\x16\n" +
+	"\x12LEDGER_SUPPORT_OPS\x10\x01\x12\x18\n" +
+	"\x14LEDGER_SUPPORT_CALLS\x10\x02*T\n" +
 	"\n" +
 	"HoldsEnded\x12\x14\n" +
 	"\x10HOLDS_ENDED_NONE\x10\x00\x12\x1b\n" +
@@ -926,36 +2006,64 @@ func file_leasekeeper_v1_ledger_op_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_ledger_op_proto_rawDescData
 }
 
-var file_leasekeeper_v1_ledger_op_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_leasekeeper_v1_ledger_op_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_leasekeeper_v1_ledger_op_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_leasekeeper_v1_ledger_op_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_leasekeeper_v1_ledger_op_proto_goTypes = []any{
-	(HoldsEnded)(0),     // 0: leasekeeper.v1.HoldsEnded
-	(Verdict)(0),        // 1: leasekeeper.v1.Verdict
-	(Obstacle)(0),       // 2: leasekeeper.v1.Obstacle
-	(*LedgerOp)(nil),    // 3: leasekeeper.v1.LedgerOp
-	(*ReadBalance)(nil), // 4: leasekeeper.v1.ReadBalance
-	(*ReadEntries)(nil), // 5: leasekeeper.v1.ReadEntries
-	(*Posts)(nil),       // 6: leasekeeper.v1.Posts
-	(*Post)(nil),        // 7: leasekeeper.v1.Post
-	(*Upkeep)(nil),      // 8: leasekeeper.v1.Upkeep
-	(*Posted)(nil),      // 9: leasekeeper.v1.Posted
-	(*FirstAnswer)(nil), // 10: leasekeeper.v1.FirstAnswer
+	(LedgerSupport)(0),    // 0: leasekeeper.v1.LedgerSupport
+	(HoldsEnded)(0),       // 1: leasekeeper.v1.HoldsEnded
+	(Verdict)(0),          // 2: leasekeeper.v1.Verdict
+	(Obstacle)(0),         // 3: leasekeeper.v1.Obstacle
+	(*LedgerOp)(nil),      // 4: leasekeeper.v1.LedgerOp
+	(*ReadBalance)(nil),   // 5: leasekeeper.v1.ReadBalance
+	(*ReadEntries)(nil),   // 6: leasekeeper.v1.ReadEntries
+	(*Posts)(nil),         // 7: leasekeeper.v1.Posts
+	(*Post)(nil),          // 8: leasekeeper.v1.Post
+	(*Upkeep)(nil),        // 9: leasekeeper.v1.Upkeep
+	(*Posted)(nil),        // 10: leasekeeper.v1.Posted
+	(*FirstAnswer)(nil),   // 11: leasekeeper.v1.FirstAnswer
+	(*LedgerCall)(nil),    // 12: leasekeeper.v1.LedgerCall
+	(*NoArguments)(nil),   // 13: leasekeeper.v1.NoArguments
+	(*TransferCall)(nil),  // 14: leasekeeper.v1.TransferCall
+	(*LegCall)(nil),       // 15: leasekeeper.v1.LegCall
+	(*AccountHint)(nil),   // 16: leasekeeper.v1.AccountHint
+	(*OlderCall)(nil),     // 17: leasekeeper.v1.OlderCall
+	(*StatementCall)(nil), // 18: leasekeeper.v1.StatementCall
+	(*Bookmark)(nil),      // 19: leasekeeper.v1.Bookmark
+	(*PeriodCall)(nil),    // 20: leasekeeper.v1.PeriodCall
+	(*LedgerReply)(nil),   // 21: leasekeeper.v1.LedgerReply
+	(*EntryLine)(nil),     // 22: leasekeeper.v1.EntryLine
+	(*Account)(nil),       // 23: leasekeeper.v1.Account
 }
 var file_leasekeeper_v1_ledger_op_proto_depIdxs = []int32{
-	6,  // 0: leasekeeper.v1.LedgerOp.posts:type_name -> leasekeeper.v1.Posts
-	4,  // 1: leasekeeper.v1.LedgerOp.balance:type_name -> leasekeeper.v1.ReadBalance
-	5,  // 2: leasekeeper.v1.LedgerOp.entries:type_name -> leasekeeper.v1.ReadEntries
-	7,  // 3: leasekeeper.v1.Posts.posts:type_name -> leasekeeper.v1.Post
-	8,  // 4: leasekeeper.v1.Posts.upkeep:type_name -> leasekeeper.v1.Upkeep
-	0,  // 5: leasekeeper.v1.Upkeep.holds_ended:type_name -> leasekeeper.v1.HoldsEnded
-	10, // 6: leasekeeper.v1.Posted.answers:type_name -> leasekeeper.v1.FirstAnswer
-	2,  // 7: leasekeeper.v1.Posted.obstacle:type_name -> leasekeeper.v1.Obstacle
-	1,  // 8: leasekeeper.v1.FirstAnswer.verdict:type_name -> leasekeeper.v1.Verdict
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	7,  // 0: leasekeeper.v1.LedgerOp.posts:type_name -> leasekeeper.v1.Posts
+	5,  // 1: leasekeeper.v1.LedgerOp.balance:type_name -> leasekeeper.v1.ReadBalance
+	6,  // 2: leasekeeper.v1.LedgerOp.entries:type_name -> leasekeeper.v1.ReadEntries
+	12, // 3: leasekeeper.v1.LedgerOp.whole:type_name -> leasekeeper.v1.LedgerCall
+	8,  // 4: leasekeeper.v1.Posts.posts:type_name -> leasekeeper.v1.Post
+	9,  // 5: leasekeeper.v1.Posts.upkeep:type_name -> leasekeeper.v1.Upkeep
+	1,  // 6: leasekeeper.v1.Upkeep.holds_ended:type_name -> leasekeeper.v1.HoldsEnded
+	11, // 7: leasekeeper.v1.Posted.answers:type_name -> leasekeeper.v1.FirstAnswer
+	3,  // 8: leasekeeper.v1.Posted.obstacle:type_name -> leasekeeper.v1.Obstacle
+	2,  // 9: leasekeeper.v1.FirstAnswer.verdict:type_name -> leasekeeper.v1.Verdict
+	14, // 10: leasekeeper.v1.LedgerCall.transfer:type_name -> leasekeeper.v1.TransferCall
+	13, // 11: leasekeeper.v1.LedgerCall.close:type_name -> leasekeeper.v1.NoArguments
+	13, // 12: leasekeeper.v1.LedgerCall.state:type_name -> leasekeeper.v1.NoArguments
+	17, // 13: leasekeeper.v1.LedgerCall.older:type_name -> leasekeeper.v1.OlderCall
+	18, // 14: leasekeeper.v1.LedgerCall.statement:type_name -> leasekeeper.v1.StatementCall
+	20, // 15: leasekeeper.v1.LedgerCall.period:type_name -> leasekeeper.v1.PeriodCall
+	15, // 16: leasekeeper.v1.TransferCall.legs:type_name -> leasekeeper.v1.LegCall
+	16, // 17: leasekeeper.v1.LegCall.hint:type_name -> leasekeeper.v1.AccountHint
+	19, // 18: leasekeeper.v1.StatementCall.after:type_name -> leasekeeper.v1.Bookmark
+	11, // 19: leasekeeper.v1.LedgerReply.receipts:type_name -> leasekeeper.v1.FirstAnswer
+	16, // 20: leasekeeper.v1.LedgerReply.hints:type_name -> leasekeeper.v1.AccountHint
+	23, // 21: leasekeeper.v1.LedgerReply.account:type_name -> leasekeeper.v1.Account
+	22, // 22: leasekeeper.v1.LedgerReply.entries:type_name -> leasekeeper.v1.EntryLine
+	19, // 23: leasekeeper.v1.LedgerReply.bookmark:type_name -> leasekeeper.v1.Bookmark
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_op_proto_init() }
@@ -963,19 +2071,34 @@ func file_leasekeeper_v1_ledger_op_proto_init() {
 	if File_leasekeeper_v1_ledger_op_proto != nil {
 		return
 	}
+	file_leasekeeper_v1_ledger_proto_init()
 	file_leasekeeper_v1_ledger_op_proto_msgTypes[0].OneofWrappers = []any{
 		(*LedgerOp_Posts)(nil),
 		(*LedgerOp_Balance)(nil),
 		(*LedgerOp_Entries)(nil),
+		(*LedgerOp_Whole)(nil),
 	}
 	file_leasekeeper_v1_ledger_op_proto_msgTypes[4].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_op_proto_msgTypes[8].OneofWrappers = []any{
+		(*LedgerCall_Transfer)(nil),
+		(*LedgerCall_Void)(nil),
+		(*LedgerCall_Open)(nil),
+		(*LedgerCall_Close)(nil),
+		(*LedgerCall_State)(nil),
+		(*LedgerCall_Lookup)(nil),
+		(*LedgerCall_Older)(nil),
+		(*LedgerCall_Statement)(nil),
+		(*LedgerCall_Period)(nil),
+	}
+	file_leasekeeper_v1_ledger_op_proto_msgTypes[11].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_op_proto_msgTypes[18].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_ledger_op_proto_rawDesc), len(file_leasekeeper_v1_ledger_op_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   8,
+			NumEnums:      4,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -5,11 +5,10 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
-	"tallybrook.example/leasekeeper/internal/base/version"
 )
 
-// askVersionEvery is how soon a client notices that an upgrade has been finalized.
-const askVersionEvery = 20 * time.Second
+// askSupportEvery is how soon a client notices that an upgrade has been finalized.
+const askSupportEvery = 10 * time.Second
 
 // Ledger returns the operation by which package ledger makes a call. It must be alone in its batch.
 func Ledger(call *api.LedgerOp) Op {
@@ -21,24 +20,23 @@ func Ledger(call *api.LedgerOp) Op {
 	return Op{&room.op}
 }
 
-// TakesLedgerOps reports whether the cluster is known to take the operations that Ledger returns, as it does
-// once the upgrade from release 0.4 is final. It never waits. Once it is true, it stays true.
-func (c *Client) TakesLedgerOps() bool {
+// LedgerSupport returns what package ledger should leave to the nodes, as far as the client has heard. It never waits.
+func (c *Client) LedgerSupport() api.LedgerSupport {
 	l := c.locator
 	if l == nil {
-		return false // A client from Through locates nothing.
+		return api.LedgerSupport_LEDGER_SUPPORT_NONE // A client from Through locates nothing.
 	}
-	if version.Cluster(l.version.Load()) >= version.LedgerOps.Least() {
-		return true
+	if support := api.LedgerSupport(l.ledger.Load()); support != api.LedgerSupport_LEDGER_SUPPORT_NONE {
+		return support
 	}
-	if heard, now := l.heard.Load(), clock.Monotonic(); now.Sub(clock.Mono(heard)) > askVersionEvery && l.heard.CompareAndSwap(heard, int64(now)) {
+	if heard, now := l.heard.Load(), clock.Monotonic(); now.Sub(clock.Mono(heard)) > askSupportEvery && l.heard.CompareAndSwap(heard, int64(now)) {
 		go func() {
 			ctx, cancel := c.bound(c.life)
 			defer cancel()
-			_, _ = l.locate(ctx, cachedRoute(nil)) // The locator notes the version, and a failure is tried again later.
+			_, _ = l.locate(ctx, cachedRoute(nil)) // The locator notes the answer, and a failure is tried again later.
 		}()
 	}
-	return false
+	return api.LedgerSupport_LEDGER_SUPPORT_NONE
 }
 
 // By sets the writer of op, which is a Put. That stays with the key as KeyValue.Writer until its next write.

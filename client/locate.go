@@ -37,9 +37,9 @@ type askFunc func(ctx context.Context, addr, cluster string, req *api.LocateRequ
 type locator struct {
 	ask   askFunc
 	seeds int
-	// version is the highest cluster version that a node has told. heard is the clock.Mono at which one last answered, or was asked for it.
-	version atomic.Uint32
-	heard   atomic.Int64
+	// ledger is the highest api.LedgerSupport that a node has told. heard is the clock.Mono at which one last answered, or was asked for it.
+	ledger atomic.Int32
+	heard  atomic.Int64
 
 	mu sync.Mutex
 	// addrs is every node heard of. One that is asked and is not the one to
@@ -147,7 +147,7 @@ func (l *locator) update(failed []string, page *api.LocateResponse) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.cluster = cmp.Or(l.cluster, page.GetClusterId())
-	l.version.Store(max(l.version.Load(), page.GetClusterVersion()))
+	l.ledger.Store(max(l.ledger.Load(), int32(page.GetLedgerSupport())))
 	l.heard.Store(int64(clock.Monotonic()))
 	known := make(map[string]bool, len(l.addrs))
 	for _, addr := range l.addrs {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/rules/account"
 )
@@ -80,6 +81,11 @@ func (l *Ledger) Open(ctx context.Context, m Merchant, currency string) (Account
 		// With a currency it could take a leg of a real transfer, which no trial balance would count.
 		return Account{}, fmt.Errorf("%w: the region %.100q is reserved for the workload", ErrInvalid, m.Region)
 	}
+	if err := m.check(); err != nil {
+		return Account{}, err
+	} else if l.delegates() {
+		return l.delegateAccount(ctx, m, &api.LedgerCall{Call: &api.LedgerCall_Open{Open: []byte(currency)}})
+	}
 	k := m.keys()
 	a, err := l.changeAccount(ctx, m, client.Batch{
 		If: []client.Condition{client.Missing(k.of(currencyKey)), k.head().field(writtenField).Is(client.Less, closedMark)},
@@ -103,13 +109,10 @@ func (l *Ledger) Close(ctx context.Context, m Merchant) (Account, error) {
 	if err := m.check(); err != nil {
 		return Account{}, err
 	}
-	head := m.keys().head()
-	if l.transactor != nil {
-		// Nodes of release 0.2 have no answer for a post to a closed account.
-		if err := l.requireTransactions(ctx, m); err != nil {
-			return Account{}, err
-		}
+	if l.delegates() {
+		return l.delegateAccount(ctx, m, &api.LedgerCall{Call: &api.LedgerCall_Close{Close: &api.NoArguments{}}})
 	}
+	head := m.keys().head()
 	closing := client.Batch{
 		If:   []client.Condition{client.Exists(string(head)), head.field(balanceField).Is(client.Equal, 0), m.keys().funds(heldField).Is(client.Equal, 0)},
 		Then: []client.Op{head.field(writtenField).Raise(closedMark)},
@@ -124,17 +127,13 @@ func (l *Ledger) Close(ctx context.Context, m Merchant) (Account, error) {
 	return a, err
 }
 
-// requireTransactions fails while the cluster may still have nodes of release 0.2. Its part commutes with every
-// leg. One that locked the account would wait for a stuck leg, and hold back all the transfers that came later.
-func (l *Ledger) requireTransactions(ctx context.Context, m Merchant) error {
-	_, err := l.transactor.Transact(ctx, client.Part{Commuting: true, Batch: client.Batch{If: []client.Condition{client.Exists(m.keys().of(currencyKey))}}})
-	return err
-}
-
 // Account returns the state of m's account, or ErrNoAccount. It first records the end of any holds that have expired, if it can.
 func (l *Ledger) Account(ctx context.Context, m Merchant) (Account, error) {
 	if err := m.check(); err != nil {
 		return Account{}, err
+	}
+	if l.delegates() {
+		return l.delegateAccount(ctx, m, &api.LedgerCall{Call: &api.LedgerCall_State{State: &api.NoArguments{}}})
 	}
 	return l.accountAfterExpiry(ctx, m)
 }
@@ -158,9 +157,6 @@ func currencyIn(found *client.OpResult) string {
 
 // changeAccount runs change, and returns the state just after it, whether or not its conditions held.
 func (l *Ledger) changeAccount(ctx context.Context, m Merchant, change client.Batch) (Account, error) {
-	if err := m.check(); err != nil {
-		return Account{}, err
-	}
 	if _, err := l.releaseUncontested(ctx, m); err != nil {
 		return Account{}, err
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -20,6 +21,13 @@ type Bookmark struct {
 
 func (b Bookmark) fingerprint() fingerprint {
 	return fingerprint{first: b.First, last: b.Last, hash: b.Hash}
+}
+
+// pass moves b past the next entry.
+func (b *Bookmark) pass(e Entry) {
+	passed := b.fingerprint()
+	passed.add(e)
+	b.First, b.Last, b.Hash = cmp.Or(b.First, e.Seq), passed.last, passed.hash
 }
 
 // isBare reports whether b is past some entries, and knows nothing of them.

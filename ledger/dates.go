@@ -69,6 +69,9 @@ func (l *Ledger) Period(ctx context.Context, m Merchant, from, to Date) (Period,
 	if from > to {
 		return Period{}, fmt.Errorf("%w: the period starts on %v, after its end on %v", ErrInvalid, from, to)
 	}
+	if l.delegates() {
+		return l.delegatePeriod(ctx, m, from, to)
+	}
 	c, err := l.history(m).calendar(ctx)
 	if err == nil && c.head.exists() && c.latestMark() <= to && to < c.today {
 		if _, err = l.runOnHead(ctx, m, m.keys().markDay(l.now())); err == nil {
@@ -94,6 +97,12 @@ func (l *Ledger) Period(ctx context.Context, m Merchant, from, to Date) (Period,
 // DatedEntriesAfter is EntriesAfter, with each entry's date. It takes one more read.
 func (l *Ledger) DatedEntriesAfter(ctx context.Context, m Merchant, mark *Bookmark, last int64) iter.Seq2[DatedEntry, error] {
 	return func(yield func(DatedEntry, error) bool) {
+		if l.delegates() {
+			if err := l.delegateEntries(ctx, m, mark, last, true, func(e DatedEntry) bool { return yield(e, nil) }); err != nil {
+				yield(DatedEntry{}, err)
+			}
+			return
+		}
 		c, err := l.history(m).calendar(ctx)
 		if err == nil {
 			// A later entry may have a mark that the calendar lacks.

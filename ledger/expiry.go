@@ -37,8 +37,6 @@ type expiredHolds struct {
 	// capturing has the holds that were left out of the pages, because a capture that voted in time is unfinished.
 	// Such a hold is open until that capture's outcome is known, and a write that ends it waits for that.
 	capturing []storedHold
-	// blind means that a node of release 0.3 has answered, which does not report such captures.
-	blind bool
 }
 
 func (l *Ledger) expiredHolds(m Merchant) *expiredHolds {
@@ -58,7 +56,6 @@ func (e *expiredHolds) take(results []*client.OpResult) (holds []storedHold, _ e
 	page := results[1]
 	e.storeTime = cmp.Or(e.storeTime, results[0].Number)
 	e.rest = client.Span{Start: cmp.Or(string(page.Resume), e.rest.End), End: e.m.keys().due(e.storeTime, "")}
-	e.blind = e.blind || page.PendingPuts == nil
 	for i, kv := range page.Kvs {
 		switch h, err := e.m.parseDue(kv); {
 		case err != nil:
@@ -212,17 +209,9 @@ func (l *Ledger) accountAfterExpiry(ctx context.Context, m Merchant) (Account, e
 
 // accountWithoutWriting is for a full disk, and a caller that may not write. It leaves out the holds
 // that expired more than clockAllowance ago, since a later one could open again.
+//
+// It goes by the storeTime of an earlier read, so every capture that matters has voted before it begins.
 func (l *Ledger) accountWithoutWriting(ctx context.Context, expired *expiredHolds) (Account, error) {
-	account, err := l.subtractExpired(ctx, expired)
-	if err != nil || !expired.blind {
-		return account, err
-	}
-	// A capture that voted in time may still be under way. A read that does not overtake waits for it.
-	return (&Ledger{kv: cmp.Or[client.Requester](l.transactor, l.kv)}).subtractExpired(ctx, expired)
-}
-
-// subtractExpired goes by the storeTime of an earlier read, so every capture that matters has voted before it begins.
-func (l *Ledger) subtractExpired(ctx context.Context, expired *expiredHolds) (Account, error) {
 	m, k := expired.m, expired.m.keys()
 attempts:
 	for range postAttempts {

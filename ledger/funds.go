@@ -75,10 +75,6 @@ func (l *Ledger) allowHolds(ctx context.Context, m Merchant) error {
 	} else if l.transactor == nil {
 		return errNoTransactor
 	}
-	// The service of a node of release 0.2 could no longer post to the account, and nothing could capture its holds.
-	if err := l.requireTransactions(ctx, m); err != nil {
-		return err
-	}
 	// This overtakes nothing, since the legs that are open know of no funds.
 	const balance, written = 0, 1
 	head := k.head()

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/rules/account"
 )
@@ -23,6 +24,8 @@ var (
 	ErrNoHold = errors.New("no hold has this ID")
 	// ErrHoldEnded means that the hold was declined, or has already been captured, been voided or expired. That is final.
 	ErrHoldEnded = errors.New("the hold has ended")
+
+	errOtherHold = fmt.Errorf("an earlier hold has another amount: %w", ErrConflict)
 )
 
 // Hold asks for money to be reserved.
@@ -60,8 +63,6 @@ type HoldReceipt struct {
 
 // Hold reserves money in m's account, which must be open and have a currency. That makes no entry and leaves the balance
 // as it is, but lowers what is available, to which every floor applies. As for Post, the first answer for an ID is final.
-//
-// From an account's first hold on, programs of release 0.2 can no longer post to it.
 func (l *Ledger) Hold(ctx context.Context, m Merchant, h Hold) (HoldReceipt, error) {
 	switch {
 	case h.Amount <= 0:
@@ -75,6 +76,9 @@ func (l *Ledger) Hold(ctx context.Context, m Merchant, h Hold) (HoldReceipt, err
 	}
 	if l.typed() {
 		first, err := l.submit(ctx, m, h.proto())
+		if errors.Is(err, ErrConflict) {
+			err = errOtherHold
+		}
 		return first.hold, err
 	}
 	a.ID, a.content, a.hold = holdAnswerID(h.ID), holdDigest(h.Amount, holdDeclined), &h
@@ -108,7 +112,7 @@ func (l *Ledger) repeatHold(ctx context.Context, m Merchant, h Hold, kv *client.
 	case record.content == holdDigest(0, HoldVoided), record.content == holdDigest(0, HoldExpired):
 		// A restore of part of the account lost the first answer, and left the end.
 	case record.content != holdDigest(h.Amount, HoldOpen):
-		return HoldReceipt{}, fmt.Errorf("an earlier hold has another amount: %w", ErrConflict)
+		return HoldReceipt{}, errOtherHold
 	}
 	switch stored, state, err := l.findHold(ctx, m, h.ID); {
 	case errors.Is(err, ErrNoHold), state == holdDeclined:
@@ -127,6 +131,10 @@ func (l *Ledger) repeatHold(ctx context.Context, m Merchant, h Hold, kv *client.
 // frees the rest. If the hold was declined, has been voided, has expired or has had another capture, it fails with ErrHoldEnded.
 // That leaves t.ID free, so Transfer can still make the payment, as it must if a recovery has lost the capture.
 func (l *Ledger) Capture(ctx context.Context, m Merchant, holdID string, t Transfer) ([]Receipt, error) {
+	return l.capture(ctx, m, holdID, t, caller{now: l.now()})
+}
+
+func (l *Ledger) capture(ctx context.Context, m Merchant, holdID string, t Transfer, by caller) ([]Receipt, error) {
 	if err := m.checkID(holdID); err != nil {
 		return nil, err
 	}
@@ -134,7 +142,10 @@ func (l *Ledger) Capture(ctx context.Context, m Merchant, holdID string, t Trans
 	if payer < 0 || t.Legs[payer].Amount >= 0 {
 		return nil, fmt.Errorf("%w: a capture needs a leg with a negative amount for %s, which has the hold", ErrInvalid, m.Name())
 	}
-	s, err := l.newSettlement(t, m.keys().id(openHolds, holdID))
+	if l.delegates() {
+		return l.delegateTransfer(ctx, t, payer, holdID)
+	}
+	s, err := l.newSettlement(t, m.keys().id(openHolds, holdID), by)
 	if err != nil {
 		return nil, err
 	}
@@ -155,6 +166,10 @@ func (l *Ledger) Capture(ctx context.Context, m Merchant, holdID string, t Trans
 // hold was declined, has been captured or has expired, it fails with ErrHoldEnded.
 func (l *Ledger) Void(ctx context.Context, m Merchant, holdID string) error {
 	if err := m.checkID(holdID); err != nil {
+		return err
+	}
+	if l.delegates() {
+		_, _, err := l.call(ctx, m, &api.LedgerCall{Call: &api.LedgerCall_Void{Void: []byte(holdID)}})
 		return err
 	}
 	stored, state, err := l.findHold(ctx, m, holdID)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -23,13 +24,18 @@ var errUnreadable = fmt.Errorf("%w: the node's answer cannot be read", client.Er
 
 // do runs op, which is about m, and returns its result and that of the batch.
 func (l *Ledger) do(ctx context.Context, m Merchant, op *api.LedgerOp) (*client.OpResult, client.Result, error) {
-	op.Account = append(m.appendKeys(make([]byte, 0, len(m.Region)+len("/{}")+merchantDigits)), '}')
+	op.Account = m.group()
+	if deadline, set := ctx.Deadline(); set && account.MayTakeMore(op) {
+		op.TimeoutMillis = uint32(min(max(time.Until(deadline).Milliseconds(), 1), math.MaxUint32))
+	}
 	result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Ledger(op)}})
 	switch {
 	case err != nil:
-		return nil, result, err
+		return nil, result, failureOf(op, err)
 	case len(result.Ops) != 1:
 		return nil, result, errUnreadable
+	case result.Ops[0].Reply.GetFailureBits() != 0:
+		return nil, result, &failure{result.Ops[0].Reply.FailureBits, result.Ops[0].Reply.Failure}
 	}
 	return result.Ops[0], result, nil
 }
@@ -58,6 +64,10 @@ type submission struct {
 	ordered bool
 	// open has the posts that have no answer yet, in their order.
 	open []submitted
+	// before is the Posts.BeforeRevision of a caller on whose behalf the call is made, or 0.
+	before int64
+	// added sums up Posted.Added.
+	added int64
 	// ended goes with the next request.
 	ended api.HoldsEnded
 	// upgraded means that the call has brought the account to format 2.
@@ -150,8 +160,11 @@ func (s *submission) waveLength() int {
 // send answers a first part of wave, and clears the obstacle that stops the rest.
 func (s *submission) send(ctx context.Context, wave []submitted) error {
 	l, m := s.l, s.m
-	call := &api.Posts{Upkeep: &api.Upkeep{Copied: l.rounds.get(m), HoldsEnded: s.ended}}
-	if call.Upkeep.Copied > 0 {
+	call := &api.Posts{BeforeRevision: s.before}
+	if !l.delegates() {
+		call.Upkeep = &api.Upkeep{Copied: l.rounds.get(m), HoldsEnded: s.ended}
+	}
+	if call.Upkeep.GetCopied() > 0 {
 		if s.ordered && s.began == nil {
 			if err := s.begin(ctx); err != nil {
 				return err
@@ -165,7 +178,7 @@ func (s *submission) send(ctx context.Context, wave []submitted) error {
 			return nil
 		}
 	}
-	if s.began != nil {
+	if s.began != nil && s.before == 0 {
 		call.BeforeRevision = s.revision + recoveryLeap
 	}
 	call.Posts = make([]*api.Post, len(wave))
@@ -184,8 +197,11 @@ func (s *submission) send(ctx context.Context, wave []submitted) error {
 	if s.elsewhere = false; err != nil {
 		return err
 	}
-	l.remember(m, head{copied: posted.Copied, holding: posted.Holding})
-	l.noteWritten(m, posted.Written, posted.Added)
+	l.holding.set(m, posted.Holding)
+	if s.added += posted.Added; call.Upkeep != nil {
+		l.rounds.set(m, posted.Copied)
+		l.noteWritten(m, posted.Written, posted.Added)
+	}
 	for i, answer := range posted.Answers {
 		*wave[i].into = firstAnswerOf(answer)
 	}
@@ -205,7 +221,9 @@ func firstAnswerOf(a *api.FirstAnswer) firstAnswer {
 	case a.Verdict != api.Verdict_VERDICT_POSTED:
 		first.Err = ErrDeclined
 	case a.ExpiresUnixMilli != 0:
-		first.hold = HoldReceipt{State: HoldOpen, Expires: time.UnixMilli(a.ExpiresUnixMilli).UTC()}
+		first.hold = HoldReceipt{State: HoldOpen, Expires: time.UnixMilli(a.ExpiresUnixMilli).UTC(), Repeat: a.Repeat}
+	case a.HoldEnded != "":
+		first.hold = HoldReceipt{State: HoldState(a.HoldEnded), Repeat: true}
 	default:
 		first.Receipt = Receipt{Seq: a.Seq, Balance: a.Balance, Repeat: a.Repeat}
 	}
@@ -216,8 +234,13 @@ func firstAnswerOf(a *api.FirstAnswer) firstAnswer {
 func (s *submission) clear(ctx context.Context, posted *api.Posted, p submitted) (err error) {
 	l, m := s.l, s.m
 	switch posted.Obstacle {
-	case api.Obstacle_OBSTACLE_ARCHIVE, api.Obstacle_OBSTACLE_REVISION:
-		// The answer has told the latest round and revision.
+	case api.Obstacle_OBSTACLE_ARCHIVE:
+		// The answer has told the latest round.
+	case api.Obstacle_OBSTACLE_REVISION:
+		// If that is only due to very many writes, the answer has told a later revision, but the caller has yet to see it.
+		if s.before != 0 {
+			return m.recoveredMeanwhile()
+		}
 	case api.Obstacle_OBSTACLE_CHECK:
 		l.checked.set(m, 0)
 	case api.Obstacle_OBSTACLE_RECORD:

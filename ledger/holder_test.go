@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,8 +31,11 @@ import (
 
 // twin is one range that is called directly, and whose clock the test sets.
 type twin struct {
-	kv    client.Requester
-	books *Ledger
+	kv      client.Requester
+	support api.LedgerSupport
+	books   *Ledger
+	// server stands in for the node, if books delegates.
+	server Server
 
 	mu     sync.Mutex
 	engine *state.Engine
@@ -38,12 +43,12 @@ type twin struct {
 	now    time.Time
 	// twice has every write arrive again, and answers with what that copy gets.
 	twice    bool
-	requests uint64
+	requests atomic.Uint64
 	// remembered counts the request IDs that have been stored.
 	remembered int
 }
 
-func newTwin(t testing.TB, typed bool) *twin {
+func newTwin(t testing.TB, support api.LedgerSupport) *twin {
 	engine, err := state.Open(state.Options{FS: vfs.NewMem(), Dir: "state", CacheBytes: 8 << 20})
 	if err != nil {
 		t.Fatal(err)
@@ -51,7 +56,8 @@ func newTwin(t testing.TB, typed bool) *twin {
 	t.Cleanup(func() { _ = engine.Close() })
 	w := &twin{engine: engine, state: replica.Initial(&ranges.Descriptor{ID: 1}, 0), now: time.Date(2027, 1, 10, 23, 0, 0, 0, time.UTC)}
 	w.kv = waiting{client.Through(w.do).(client.Transactor)}
-	w.books = w.newLedger(typed)
+	w.support = support
+	w.restart()
 	return w
 }
 
@@ -62,13 +68,58 @@ func (w waiting) Start(ctx context.Context, b client.Batch, done func(client.Res
 	done(w.Do(ctx, b))
 }
 
-func (w *twin) newLedger(typed bool) *Ledger {
-	l := NewDeterministic(w.kv, func() time.Time { return w.now })
-	l.typed, l.pause = func() bool { return typed }, 0
-	return l
+const (
+	general = api.LedgerSupport_LEDGER_SUPPORT_NONE
+	typed   = api.LedgerSupport_LEDGER_SUPPORT_OPS
+	whole   = api.LedgerSupport_LEDGER_SUPPORT_CALLS
+)
+
+func supporting(support api.LedgerSupport) func() api.LedgerSupport {
+	return func() api.LedgerSupport { return support }
 }
 
-func (w *twin) do(_ context.Context, req *api.Request) (*api.Response, error) {
+// restart makes the caller and the node forget what they have learned.
+func (w *twin) restart() {
+	ledger := func(support api.LedgerSupport) *Ledger {
+		l := NewDeterministic(w.kv, func() time.Time { return w.now })
+		l.support, l.pause = supporting(support), 0
+		return l
+	}
+	w.books, w.server = ledger(w.support), NewServer(ledger(typed))
+}
+
+// do is a node, in the way of ledgerapi.Holder.
+func (w *twin) do(ctx context.Context, req *api.Request) (resp *api.Response, err error) {
+	op := batch.LedgerOpOf(req.Batch)
+	if !account.MayTakeMore(op) {
+		return w.store(req)
+	}
+	if _, err := batch.Check(req); err != nil {
+		return nil, err
+	}
+	var begun *api.Posted
+	if req.Id = w.newID(); op.GetPosts() != nil {
+		if resp, err = w.store(req); err != nil || resp.Error != nil {
+			return resp, err
+		} else if begun = resp.Result.Results[0].Posted; begun.Obstacle == api.Obstacle_OBSTACLE_NONE {
+			return resp, nil
+		}
+	}
+	result, failure := w.server.Serve(ctx, op, req.Id, begun)
+	if w.twice {
+		result, failure = w.server.Serve(ctx, op, req.Id, begun)
+	}
+	if failure != nil {
+		return &api.Response{Error: failure}, nil
+	}
+	return &api.Response{Result: &api.BatchResult{Succeeded: true, Results: []*api.OpResult{result}}}, nil
+}
+
+func (w *twin) newID() *api.RequestID {
+	return &api.RequestID{UnixMilli: w.now.UnixMilli(), Nonce: fmt.Appendf(nil, "%016d", w.requests.Add(1))}
+}
+
+func (w *twin) store(req *api.Request) (*api.Response, error) {
 	shape, err := batch.Check(req)
 	if err != nil {
 		return &api.Response{Error: &api.Error{Code: api.Code_CODE_INVALID, Message: err.Error()}}, nil
@@ -84,8 +135,7 @@ func (w *twin) do(_ context.Context, req *api.Request) (*api.Response, error) {
 		return resp, err
 	}
 	if batch.LedgerOpOf(req.Batch) != nil {
-		w.requests++
-		req.Id = &api.RequestID{UnixMilli: w.now.UnixMilli(), Nonce: fmt.Appendf(nil, "%016d", w.requests)}
+		req.Id = cmp.Or(req.Id, w.newID())
 		trial, err := w.engine.NewEvaluator(&w.state).Evaluate(req, shape, now)
 		if err != nil {
 			return nil, err
@@ -123,6 +173,14 @@ func (w *twin) dump(t *testing.T, m Merchant) (lines []string) {
 	return lines
 }
 
+// show prints an answer, with all that a caller can test its error for.
+func show[T any](answer T, err error) string {
+	if errors.Is(err, ErrDeclined) {
+		return fmt.Sprint(answer, bitsOf(err)) // Only the first copy of a transfer can tell which leg was short.
+	}
+	return fmt.Sprint(answer, err, bitsOf(err), isDamage(err))
+}
+
 // randomCall returns a call to m, which prints its answer.
 func randomCall(r *rand.Rand, m, other Merchant) func(context.Context, *twin) string {
 	extremes := []int64{0, 1, -1, math.MaxInt64, math.MinInt64, math.MaxInt64 - 5, math.MinInt64 + 5}
@@ -144,46 +202,58 @@ func randomCall(r *rand.Rand, m, other Merchant) func(context.Context, *twin) st
 	}
 	p, more, lasts := posting(), []Posting{posting(), posting(), posting()}, time.Duration(1+r.IntN(3))*time.Hour
 	transfer := Transfer{ID: p.ID, Legs: []Leg{{Merchant: m, Amount: -10, Floor: p.Floor}, {Merchant: other, Amount: 10}}}
-	kind := r.IntN(40)
+	kind := r.IntN(46)
 	return func(ctx context.Context, w *twin) string {
 		switch l := w.books; {
 		case kind < 14:
-			return fmt.Sprint(l.Post(ctx, m, p))
+			return show(l.Post(ctx, m, p))
 		case kind < 18 && l.typed():
-			return fmt.Sprint(l.PostAll(ctx, m, more))
+			return show(l.PostAll(ctx, m, more))
 		case kind < 18:
 			// PostAll's general batch counts the bytes of repeats too, and marks the day sooner.
 			var answers []Answer
 			for _, p := range more {
 				receipt, err := l.Post(ctx, m, p)
 				if !isAnswer(err) {
-					return fmt.Sprint([]Answer(nil), err)
+					return show([]Answer(nil), err)
 				}
 				answers = append(answers, Answer{receipt, err})
 			}
-			return fmt.Sprint(answers, nil)
+			return show(answers, nil)
 		case kind < 24:
-			return fmt.Sprint(l.Hold(ctx, m, Hold{ID: p.ID, Amount: max(p.Amount, -p.Amount, 1), For: lasts, Floor: p.Floor}))
+			return show(l.Hold(ctx, m, Hold{ID: p.ID, Amount: max(p.Amount, -p.Amount, 1), For: lasts, Floor: p.Floor}))
 		case kind < 25:
-			return fmt.Sprint(l.Void(ctx, m, p.ID))
+			return show(0, l.Void(ctx, m, p.ID))
 		case kind < 26:
-			return fmt.Sprint(l.Capture(ctx, m, more[0].ID, transfer))
+			return show(l.Capture(ctx, m, more[0].ID, transfer))
 		case kind < 28:
-			return fmt.Sprint(l.Transfer(ctx, transfer))
+			return show(l.Transfer(ctx, transfer))
 		case kind < 31:
-			return fmt.Sprint(l.Open(ctx, m, "EUR"))
+			return show(l.Open(ctx, m, "EUR"))
 		case kind < 32:
-			return fmt.Sprint(l.Close(ctx, m))
+			return show(l.Close(ctx, m))
 		case kind < 33:
-			return fmt.Sprint(l.Archive(ctx, m, 1))
+			return show(l.Archive(ctx, m, 1))
 		case kind < 35:
 			w.now = w.now.Add(lasts)
 		case kind < 36:
-			w.books = w.newLedger(l.typed())
+			w.restart()
 		case kind < 38:
-			return fmt.Sprint(l.List(ctx, m, int(lasts.Hours())*2))
+			return show(l.List(ctx, m, int(lasts.Hours())*2))
+		case kind < 40:
+			return show(l.Lookup(ctx, m, p.ID))
+		case kind < 41:
+			return show(l.Account(ctx, m))
+		case kind < 42:
+			return show(l.Period(ctx, m, DateOf(w.now)-1, DateOf(w.now)-1))
+		case kind < 44:
+			mark, lines := Bookmark{Last: int64(lasts.Hours()) - 1}, ""
+			for e, err := range l.DatedEntriesAfter(ctx, m, &mark, 5) {
+				lines += fmt.Sprintln(e, err, mark.fingerprint())
+			}
+			return fmt.Sprint(lines, mark.fingerprint(), mark.LeaseSequence != 0)
 		}
-		return fmt.Sprint(w.books.Balance(ctx, m))
+		return show(w.books.Balance(ctx, m))
 	}
 }
 
@@ -192,27 +262,27 @@ func without(lines, others []string) []string {
 }
 
 // compareTwins makes the same calls of each twin, on a new account.
-func compareTwins(t *testing.T, general, typed *twin, number uint32, seed uint64) {
+func compareTwins(t *testing.T, old, tried *twin, number uint32, seed uint64) {
 	r, m, other := rand.New(rand.NewPCG(seed, 0)), Merchant{"east", number}, Merchant{"west", number}
-	typed.twice = r.IntN(2) == 0
+	tried.twice = r.IntN(2) == 0
 	const format1 = 6
 	kind := r.IntN(8)
 	start := [][]client.Op{
 		format1: {client.Put(m.keys().of(headKey), []byte("0")), client.Put(m.keys().of(seqKey), []byte("0"))},
 		{client.Put(m.keys().of(headKey), []byte("suspended"))},
 	}[kind]
-	for _, w := range []*twin{general, typed} {
+	for _, w := range []*twin{old, tried} {
 		_, err := w.kv.Do(t.Context(), client.Batch{Then: start})
 		_, opening := w.books.Open(t.Context(), other, "EUR")
 		check(t, errors.Join(err, opening))
 	}
 	for step := range 60 {
 		call := randomCall(r, m, other)
-		want, got := call(t.Context(), general), call(t.Context(), typed)
+		want, got := call(t.Context(), old), call(t.Context(), tried)
 		if want != got {
 			t.Fatalf("seed %d, call %d: the holder's answer is %q, and that of the general batch is %q", seed, step, got, want)
 		}
-		for _, w := range []*twin{general, typed} {
+		for _, w := range []*twin{old, tried} {
 			// The two may convert an account, or notice an expiry, at different calls. This has both do it.
 			if kind == format1 {
 				_, _ = w.books.convert(t.Context(), m)
@@ -220,7 +290,7 @@ func compareTwins(t *testing.T, general, typed *twin, number uint32, seed uint64
 			_, _ = w.books.releaseUncontested(t.Context(), m)
 			check(t, w.books.Wait(t.Context()))
 		}
-		if want, got := general.dump(t, m), typed.dump(t, m); !slices.Equal(want, got) {
+		if want, got := old.dump(t, m), tried.dump(t, m); !slices.Equal(want, got) {
 			t.Fatalf("seed %d, call %d: only the holder has stored %v, and only the general batch %v", seed, step, without(got, want), without(want, got))
 		}
 	}
@@ -231,16 +301,17 @@ func FuzzTheHolderAnswersAndStoresAsTheGeneralBatchDoes(f *testing.F) {
 	for seed := range uint64(60) {
 		f.Add(seed)
 	}
-	general, typed, number := newTwin(f, false), newTwin(f, true), uint32(0)
+	old, tried, number := newTwin(f, general), newTwin(f, typed), uint32(0)
 	f.Fuzz(func(t *testing.T, seed uint64) {
 		number++
-		typed.now = general.now
-		compareTwins(t, general, typed, number, seed)
+		tried.now, tried.support = old.now, []api.LedgerSupport{typed, whole}[seed%2]
+		tried.restart()
+		compareTwins(t, old, tried, number, seed)
 	})
 }
 
 func TestOnlyAPostWhoseRecordCannotAnswerItsRetryStoresARequestID(t *testing.T) {
-	w, m := newTwin(t, true), Merchant{"east", 1}
+	w, m := newTwin(t, typed), Merchant{"east", 1}
 	w.twice = true
 	expect := func(p Posting, want Receipt, wantErr error, remembered int) {
 		t.Helper()
@@ -255,7 +326,7 @@ func TestOnlyAPostWhoseRecordCannotAnswerItsRetryStoresARequestID(t *testing.T) 
 	expect(Posting{ID: "c", Amount: 1}, Receipt{Seq: 2, Balance: 6}, nil, 0)
 	_, err := w.books.Archive(t.Context(), m, 1)
 	check(t, err)
-	w.books = w.newLedger(true)
+	w.restart()
 	// The first request is turned away, and the record that the second makes may leave the group.
 	expect(Posting{ID: "d", Amount: 1}, Receipt{Seq: 3, Balance: 7}, nil, 2)
 }

@@ -15,10 +15,7 @@ import (
 var errWouldWait = errors.New("the request would wait for an open transfer")
 
 // withOpenCapture returns a client whose requests fail if they would wait for an open capture of the buyer's hold "a".
-func (s market) withOpenCapture() client.Requester { return s.besideCapture(true) }
-
-// besideCapture is withOpenCapture on a node that reports pending puts, or on one of release 0.3.
-func (s market) besideCapture(reports bool) client.Requester {
+func (s market) withOpenCapture() client.Requester {
 	return client.Through(func(_ context.Context, req *api.Request) (*api.Response, error) {
 		encoded, _ := req.MarshalVT()
 		shape, _ := batch.Check(req)
@@ -29,7 +26,7 @@ func (s market) besideCapture(reports bool) client.Requester {
 		}
 		resp, err := s.run(req)
 		for i, op := range req.Batch.ThenOps {
-			if err != nil || !reports || !op.GetScan().GetPendingPuts() {
+			if err != nil || !op.GetScan().GetPendingPuts() {
 				continue
 			}
 			page := resp.Result.Results[i]
@@ -64,12 +61,6 @@ func TestAReadNeverWaitsForATransfer(t *testing.T) {
 			t.Errorf("disk full %v: got %+v, %v, want 600 held for the capture", diskFull, got, err)
 		}
 	}
-}
-
-func TestAReadThatCannotWriteDoesNotTrustAnOlderNodesSilence(t *testing.T) {
-	s := newLateMarket(t)
-	s.intercept.Store(new(func(*api.Request) bool { return true }))
-	wantError(t, errorOf(New(s.besideCapture(false)).Account(t.Context(), buyer)), errWouldWait)
 }
 
 func TestOnlyACallThatNeedsALateCapturesMoneyWaitsForIt(t *testing.T) {

@@ -117,6 +117,9 @@ func (list *listing) readGroup(ctx context.Context) error {
 
 // readArchive reads one page of the archive, which must have the next entry.
 func (list *listing) readArchive(ctx context.Context) error {
+	if list.l.delegates() {
+		return list.delegateArchive(ctx)
+	}
 	wanted := list.next
 	page, err := list.scanArchive(ctx, list.m.keys().entries(archiveEntries, 1, wanted), list.rest())
 	if err == nil {

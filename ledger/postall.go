@@ -64,14 +64,19 @@ func (l *Ledger) PostAll(ctx context.Context, m Merchant, posts []Posting) ([]An
 	if l.typed() {
 		postAll = l.submitAll
 	}
-	switch answers, mayHavePosted, err := postAll(ctx, m, posts); {
-	case err == nil:
-		return answers, nil
-	case mayHavePosted && !isDamage(err) && !errors.Is(err, ErrClosed) && !errors.Is(err, client.ErrOutcomeUnknown):
-		return nil, fmt.Errorf("%w, after some posts: %w", client.ErrOutcomeUnknown, err)
-	default:
-		return nil, err
+	answers, mayHavePosted, err := postAll(ctx, m, posts)
+	if err != nil {
+		return nil, afterSomePosts(mayHavePosted, err)
 	}
+	return answers, nil
+}
+
+// afterSomePosts returns the error of a call of many posts that err has stopped.
+func afterSomePosts(mayHavePosted bool, err error) error {
+	if mayHavePosted && !isDamage(err) && !errors.Is(err, ErrClosed) && !errors.Is(err, client.ErrOutcomeUnknown) {
+		return fmt.Errorf("%w, after some posts: %w", client.ErrOutcomeUnknown, err)
+	}
+	return err
 }
 
 func (l *Ledger) postAllInBatches(ctx context.Context, m Merchant, posts []Posting) (_ []Answer, mayHavePosted bool, _ error) {

@@ -32,6 +32,8 @@ type leg struct {
 	head head
 	// answer is the first answer for the ID in this account, once one has been found or given.
 	answer *Answer
+	// foundBy is the writer of the record in which that answer was found, or 0.
+	foundBy uint64
 	// capturing is the hold that pays for the leg, as of the latest read, or nil.
 	capturing *storedHold
 	// trace matters only if that hold is not open.
@@ -40,22 +42,22 @@ type leg struct {
 	blocked error
 }
 
-func (l *Ledger) newSettlement(t Transfer, holdKey string) (*settlement, error) {
+func (l *Ledger) newSettlement(t Transfer, holdKey string, by caller) (*settlement, error) {
 	if l.transactor == nil {
 		return nil, errNoTransactor
 	}
 	if err := t.check(); err != nil {
 		return nil, err
 	}
-	s, now := &settlement{l: l}, l.now()
+	s := &settlement{l: l}
 	data := Entry{Transfer: t.name(holdKey), Data: t.Data}.storedData()
 	counts := t.legCounts()
 	for i, given := range t.Legs {
-		a, err := given.Merchant.newAttempt(Posting{ID: t.ID, Amount: given.Amount, Floor: given.Floor, Data: data}, now)
+		a, err := given.Merchant.newAttempt(Posting{ID: t.ID, Amount: given.Amount, Floor: given.Floor, Data: data}, by.now)
 		if err != nil {
 			return nil, err
 		}
-		a.timing, a.ofCapture, a.count, a.tentative = timeOfLeg, holdKey != "", counts[i], true
+		a.timing, a.ofCapture, a.count, a.tentative, a.writer = timeOfLeg, holdKey != "", counts[i], true, by.writer
 		s.legs = append(s.legs, &leg{attempt: a, m: given.Merchant})
 	}
 	return s, nil
@@ -86,15 +88,24 @@ func (s *settlement) run(ctx context.Context, mustRead bool) ([]Receipt, error) 
 			return nil, err
 		}
 		if s.whole() {
-			receipts := make([]Receipt, len(s.legs))
-			for i, g := range s.legs {
-				receipts[i] = g.answer.Receipt
-			}
-			return receipts, nil
+			return s.receipts(), nil
 		}
 		mustRead = true
 	}
 	return nil, fmt.Errorf("%w: the accounts kept changing during one transfer", client.ErrOverloaded)
+}
+
+// receipts returns those of a whole transfer. A record that has been archived no longer has its
+// writer, so if an earlier copy of this call has posted any leg, it is taken to have posted those too.
+func (s *settlement) receipts() []Receipt {
+	own := slices.ContainsFunc(s.legs, func(g *leg) bool { return g.foundBy != 0 && g.foundBy == g.writer })
+	receipts := make([]Receipt, len(s.legs))
+	for i, g := range s.legs {
+		if receipts[i] = g.answer.Receipt; own && g.foundBy == 0 {
+			receipts[i].Repeat = false
+		}
+	}
+	return receipts
 }
 
 func (s *settlement) countBlocked() int {
@@ -255,7 +266,7 @@ func (s *settlement) found(ctx context.Context, g *leg, record *client.KeyValue)
 	if !isAnswer(err) {
 		return err
 	}
-	g.answer = &Answer{receipt, err}
+	g.answer, g.foundBy = &Answer{receipt, err}, record.Writer
 	return nil
 }
 

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +20,13 @@ var errEnough = errors.New("the caller has enough entries")
 // lost. If a recovery of m's key group comes between its reads, the error matches client.ErrUnavailable.
 func (l *Ledger) EntriesAfter(ctx context.Context, m Merchant, mark *Bookmark, last int64) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		if err := l.history(m).entriesAfter(ctx, mark, last, func(e storedEntry) bool { return yield(e.Entry, nil) }); err != nil {
+		var err error
+		if l.delegates() {
+			err = l.delegateEntries(ctx, m, mark, last, false, func(e DatedEntry) bool { return yield(e.Entry, nil) })
+		} else {
+			err = l.history(m).entriesAfter(ctx, mark, last, func(e storedEntry) bool { return yield(e.Entry, nil) })
+		}
+		if err != nil {
 			yield(Entry{}, err)
 		}
 	}
@@ -39,9 +44,7 @@ func (in *history) entriesAfter(ctx context.Context, mark *Bookmark, last int64,
 		first, last, visit = mark.Last, mark.Last, func(storedEntry) bool { return true }
 	}
 	err = in.m.walk(ctx, in.scanGroup, in.scanArchive, first, last, func(e storedEntry) error {
-		passed := mark.fingerprint()
-		passed.add(e.Entry)
-		mark.First, mark.Last, mark.Hash = cmp.Or(mark.First, e.Seq), passed.last, passed.hash
+		mark.pass(e.Entry)
 		if !visit(e) {
 			return errEnough
 		}

@@ -8,6 +8,7 @@ import (
 	"math/big"
 	"slices"
 	"strings"
+	"time"
 
 	"tallybrook.example/leasekeeper/internal/rules/account"
 )
@@ -46,7 +47,22 @@ type Leg struct {
 // account's amount, in any order. If a recovery has lost some of the legs, a repeat posts those again.
 // A decline uses up the ID in every account. ErrNoAccount and ErrCurrency are not final, so keep the ID after them.
 func (l *Ledger) Transfer(ctx context.Context, t Transfer) ([]Receipt, error) {
-	s, err := l.newSettlement(t, "")
+	return l.transfer(ctx, t, caller{now: l.now()})
+}
+
+// caller is what a transfer's transactions have of the call that makes them.
+type caller struct {
+	// now stands in for the store's clock.
+	now time.Time
+	// writer is as in an attempt.
+	writer uint64
+}
+
+func (l *Ledger) transfer(ctx context.Context, t Transfer, by caller) ([]Receipt, error) {
+	if l.delegates() {
+		return l.delegateTransfer(ctx, t, 0, "")
+	}
+	s, err := l.newSettlement(t, "", by)
 	if err != nil {
 		return nil, err
 	}

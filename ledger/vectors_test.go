@@ -41,7 +41,7 @@ func TestTheSpecificationsVectorsAreWhatThePackageSends(t *testing.T) {
 		return false
 	}))
 	l, noon := New(s.kv), time.UnixMilli(1_800_014_400_000)
-	l.typed = func() bool { return false } // The vectors are for clients that have only general operations.
+	l.support = supporting(api.LedgerSupport_LEDGER_SUPPORT_NONE) // The vectors are for clients that have only general operations.
 	s.setClocks(l, noon)
 	_, err := l.Post(t.Context(), shop, Posting{ID: "sale-1", Amount: 4000, Data: []byte("beans")})
 	check(t, err)

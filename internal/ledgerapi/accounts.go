@@ -11,25 +11,25 @@ import (
 // OpenAccount is ledger.Open.
 func (s *Service) OpenAccount(ctx context.Context, req *api.OpenAccountRequest) (*api.Account, error) {
 	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.Account, error) {
-		return account(s.books.Open(ctx, m, req.Currency))
+		return accountOf(s.books.Open(ctx, m, req.Currency))
 	})
 }
 
 // CloseAccount is ledger.Close.
 func (s *Service) CloseAccount(ctx context.Context, req *api.AccountRequest) (*api.Account, error) {
 	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.Account, error) {
-		return account(s.books.Close(ctx, m))
+		return accountOf(s.books.Close(ctx, m))
 	})
 }
 
 // GetAccount is ledger.Account.
 func (s *Service) GetAccount(ctx context.Context, req *api.AccountRequest) (*api.Account, error) {
 	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.Account, error) {
-		return account(s.books.Account(ctx, m))
+		return accountOf(s.books.Account(ctx, m))
 	})
 }
 
-func account(a ledger.Account, err error) (*api.Account, error) {
+func accountOf(a ledger.Account, err error) (*api.Account, error) {
 	return &api.Account{Currency: a.Currency, Closed: a.Closed, Balance: a.Balance, Entries: a.Entries, Held: a.Held, Available: a.Available()}, err
 }
 

@@ -1,7 +1,8 @@
-// Package ledgerapi serves package ledger over gRPC and as JSON.
+// Package ledgerapi runs package ledger in a node.
 //
-// It only translates messages and errors. Each of the ledger's requests goes through
-// the node's KV service for users, and so meets the same checks and admission as a client's.
+// Service serves it over gRPC and as JSON, and only translates messages and errors. Each of its requests goes
+// through the node's KV service for users, and so meets the same checks and admission as a client's.
+// Holder makes the calls that such a service, or a Go program, has sent whole.
 package ledgerapi
 
 import (
@@ -29,7 +30,7 @@ const (
 // Service implements api.LedgerServer.
 type Service struct {
 	api.UnimplementedLedgerServer
-	// Version, if it is set before the first call, refuses what another node could answer wrongly.
+	// Version is that of the service's node, and is set before the first call. It is nil if the store has no Holder.
 	Version *version.Gate
 	// Short, if it is set before the first call, reports whether the node is short of CPU.
 	Short               func() bool
@@ -39,14 +40,18 @@ type Service struct {
 	// surveys counts those under way.
 	surveys atomic.Int64
 	cluster string
-	books   *ledger.Ledger
+	// books sends calls whole to their holders. payments makes transfers on this node, so that they
+	// stop when their callers leave, on which turns relies.
+	books, payments *ledger.Ledger
 }
 
 // New returns the service of a node in the given cluster. do and follow are its KV and Feed services for users.
 func New(cluster string, do client.DoFunc, follow client.FollowFunc) *Service {
 	s := &Service{cluster: cluster, follow: follow}
 	s.turns = newTurns(func() bool { return s.Short != nil && s.Short() })
-	s.books = ledger.NewInCluster(ownStore{follow.Through(do).(*client.Client), s}, cluster)
+	kv := follow.Through(do).(*client.Client)
+	s.books = ledger.NewInCluster(ownStore{kv, s, api.LedgerSupport_LEDGER_SUPPORT_CALLS}, cluster)
+	s.payments = ledger.NewInCluster(ownStore{kv, s, api.LedgerSupport_LEDGER_SUPPORT_OPS}, cluster)
 	return s
 }
 
@@ -54,11 +59,19 @@ func New(cluster string, do client.DoFunc, follow client.FollowFunc) *Service {
 type ownStore struct {
 	*client.Client
 	service *Service
+	// support is what the ledger leaves to other nodes once the upgrade is final.
+	support api.LedgerSupport
 }
 
-// TakesLedgerOps is the client's method, by the node's own knowledge.
-func (o ownStore) TakesLedgerOps() bool {
-	return o.service.Version == nil || o.service.Version.Allows(version.LedgerOps)
+// LedgerSupport is the client's method, by the node's own knowledge.
+func (o ownStore) LedgerSupport() api.LedgerSupport {
+	switch gate := o.service.Version; {
+	case gate == nil:
+		return api.LedgerSupport_LEDGER_SUPPORT_OPS
+	case !gate.Allows(version.LedgerOps):
+		return api.LedgerSupport_LEDGER_SUPPORT_NONE
+	}
+	return o.support
 }
 
 // serve is run for a call about one merchant.

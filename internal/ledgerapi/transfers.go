@@ -15,7 +15,7 @@ func (s *Service) Transfer(ctx context.Context, req *api.LedgerTransferRequest) 
 		if err != nil {
 			return nil, err
 		}
-		return s.transfers.join(ctx, req, func() (*api.LedgerTransferResponse, error) { return transferred(s.books.Transfer(ctx, t)) })
+		return s.transfers.join(ctx, req, func() (*api.LedgerTransferResponse, error) { return transferred(s.payments.Transfer(ctx, t)) })
 	})
 }
 
@@ -36,7 +36,9 @@ func (s *Service) Capture(ctx context.Context, req *api.CaptureRequest) (*api.Le
 		if err != nil {
 			return nil, err
 		}
-		return s.captures.join(ctx, req, func() (*api.LedgerTransferResponse, error) { return transferred(s.books.Capture(ctx, m, req.Hold, t)) })
+		return s.captures.join(ctx, req, func() (*api.LedgerTransferResponse, error) {
+			return transferred(s.payments.Capture(ctx, m, req.Hold, t))
+		})
 	})
 }
 

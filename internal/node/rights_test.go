@@ -195,7 +195,7 @@ func tableOfCalls() map[string][]attempt {
 	garbled.ProtoReflect().SetUnknown([]byte{0xff})
 	const v1, etcd = "leasekeeper.v1.", "etcdserverpb."
 	add(v1+"KV", "Do Stream", kvAttempts()...)
-	add(v1+"KV", "Locate", attempt{readers, empty})
+	add(v1+"KV", "Locate", attempt{clients, empty})
 	feedOf := func(region string) *api.FeedRequest {
 		return &api.FeedRequest{Start: []byte("east/"), End: []byte(region + "0"), Cursor: "ends an allowed feed at once"}
 	}
@@ -361,7 +361,7 @@ func TestEveryCallAgainstEveryKindOfCertificate(t *testing.T) {
 func tryFrames(t *testing.T, n *testNode, kind string, security rpc.Security) {
 	frames := kvframes.NewDialer(security, nil)
 	defer frames.Close()
-	judge(t, "a lookup in frames", kind, readers, second(frames.Locate(t.Context(), n.cfg.Addr, "", &api.LocateRequest{})))
+	judge(t, "a lookup in frames", kind, clients, second(frames.Locate(t.Context(), n.cfg.Addr, "", &api.LocateRequest{})))
 	stream, openErr := frames.Open(t.Context(), n.cfg.Addr, "")
 	for _, a := range kvAttempts() {
 		err := openErr

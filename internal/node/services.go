@@ -178,6 +178,7 @@ type sampledStore struct {
 	sampler *allocator.Sampler
 	tracker *membership.Tracker
 	driver  *transact.Driver
+	books   *ledgerapi.Holder
 }
 
 // Now is the time by which callers date their request IDs. After a restore it is never one that the
@@ -193,9 +194,20 @@ func (s sampledStore) Serve(req *api.Request, ticket *admission.Ticket, done fun
 		return
 	}
 	s.sampler.Observe(req)
-	s.Server.Serve(req, ticket, done)
+	if op := batch.LedgerOpOf(req.Batch); op != nil {
+		s.books.Serve(op, req, ticket, done)
+	} else {
+		s.Server.Serve(req, ticket, done)
+	}
+}
+
+// newLedgerHolder needs no router yet, since it sends nothing until the node runs.
+func (m *member) newLedgerHolder() *ledgerapi.Holder {
+	return ledgerapi.NewHolder(m.id.Cluster, m.store.Server.Serve, func(ctx context.Context, req *api.Request) *api.Response {
+		return server.Route(ctx, m.router, req)
+	})
 }
 
 func (m *member) sampled() sampledStore {
-	return sampledStore{m.store.Server, m.store.Replicas, &m.sampler, m.tracker, m.transactions}
+	return sampledStore{m.store.Server, m.store.Replicas, &m.sampler, m.tracker, m.transactions, m.books}
 }

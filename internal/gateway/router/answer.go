@@ -42,7 +42,7 @@ func (r *Router) answered(a *attempt, resp *api.Response, now clock.Mono) {
 		r.finish(c, nil, &Error{Code: refusal.Code, Message: refusal.Message, Op: refusal.Op, Part: refusal.Part, Timestamp: resp.Timestamp})
 		return
 	case api.Code_CODE_INVALID, api.Code_CODE_ID_TOO_OLD, api.Code_CODE_DISK_FULL, api.Code_CODE_KEYS_LOST, api.Code_CODE_OVERLOADED,
-		api.Code_CODE_DENIED, api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE, api.Code_CODE_UNAVAILABLE:
+		api.Code_CODE_DENIED, api.Code_CODE_LEDGER, api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE, api.Code_CODE_UNAVAILABLE:
 	default:
 		// A code from a newer version promises nothing either.
 		c.unknown = true
@@ -121,7 +121,7 @@ func (r *Router) refused(a *attempt, refusal *api.Error, now clock.Mono) {
 			return
 		}
 		r.retry(c, now)
-	case api.Code_CODE_INVALID, api.Code_CODE_ID_TOO_OLD, api.Code_CODE_DISK_FULL, api.Code_CODE_KEYS_LOST, api.Code_CODE_DENIED:
+	case api.Code_CODE_INVALID, api.Code_CODE_ID_TOO_OLD, api.Code_CODE_DISK_FULL, api.Code_CODE_KEYS_LOST, api.Code_CODE_DENIED, api.Code_CODE_LEDGER:
 		if r.replaceID(c, refusal) {
 			r.retry(c, now)
 			return

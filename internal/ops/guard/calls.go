@@ -55,7 +55,7 @@ func (g *Guard) ServerOptions() []grpc.ServerOption {
 func (g *Guard) Intercept(ctx context.Context, req any, info *grpc.UnaryServerInfo, next grpc.UnaryHandler) (resp any, err error) {
 	message, _ := req.(proto.Message)
 	switch who, class := auth.CallerOf(ctx), auth.ClassOf(info.FullMethod); class {
-	case auth.Open, auth.UsesKeys:
+	case auth.Open, auth.UsesKeys, auth.SendsRequests:
 		return next(ctx, req)
 	case auth.ReadsLedger, auth.WritesLedger:
 		if err := g.refused(who, actionOf(info.FullMethod), cmp.Or(g.checkRevoked(who), who.MayUseAccounts(class, message))); err != nil {
@@ -76,7 +76,7 @@ func (g *Guard) Intercept(ctx context.Context, req any, info *grpc.UnaryServerIn
 // InterceptStream is Intercept for a stream.
 func (g *Guard) InterceptStream(srv any, stream grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler) error {
 	switch auth.ClassOf(info.FullMethod) {
-	case auth.Open, auth.UsesKeys:
+	case auth.Open, auth.UsesKeys, auth.SendsRequests:
 		return next(srv, stream)
 	case auth.ReadsLedger, auth.WritesLedger:
 		return next(srv, &ledgerStream{stream, g, info.FullMethod, stream.Context()})

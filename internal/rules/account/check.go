@@ -33,8 +33,40 @@ func Check(op *api.LedgerOp) error {
 			return fmt.Errorf("a read of entries needs a limit, and numbers from 0 to %d", MaxSeq)
 		}
 		return nil
+	case *api.LedgerOp_Whole:
+		return checkLegs(op.Account, call.Whole.GetTransfer())
 	}
 	return errors.New("the ledger's call is empty, or of a kind that this version does not know")
+}
+
+// Writes reports whether op is a call that changes an account. Any other may still record the end of a hold, or of a day.
+func Writes(op *api.LedgerOp) bool {
+	switch op.GetWhole().GetCall().(type) {
+	case *api.LedgerCall_State, *api.LedgerCall_Lookup, *api.LedgerCall_Older, *api.LedgerCall_Statement, *api.LedgerCall_Period:
+		return false
+	}
+	return op.GetBalance() == nil && op.GetEntries() == nil
+}
+
+// MayTakeMore reports whether the node that is sent op may have to make further requests for it.
+func MayTakeMore(op *api.LedgerOp) bool {
+	return op.GetWhole() != nil || op.GetPosts() != nil && op.GetPosts().Upkeep == nil
+}
+
+// checkLegs checks only that a transfer names accounts, so that each can be trusted with a leg. t may be nil.
+func checkLegs(first []byte, t *api.TransferCall) error {
+	if t == nil {
+		return nil
+	}
+	if int(t.Payer) >= len(t.Legs) || !bytes.Equal(t.Legs[0].GetAccount(), first) {
+		return errors.New("a transfer's first leg is in the account of its call, and its payer is one of its legs")
+	}
+	for i, leg := range t.Legs {
+		if !IsGroup(leg.GetAccount()) {
+			return fmt.Errorf("leg %d: %.200q is not the key group of an account", i, leg.GetAccount())
+		}
+	}
+	return nil
 }
 
 // IsGroup reports whether key is REGION/{NNNNNNNN}, with a region that is not empty and has no '}'.

@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // MayUseAccounts returns an error unless the caller has the right to every account that a call
@@ -24,9 +26,9 @@ func (c *Caller) MayUseAccounts(class Class, req proto.Message) error {
 		right = LedgerRead
 	}
 	accounts := accountsIn(req.ProtoReflect(), nil)
-	for _, account := range accounts {
-		if group := stemOf(account.GetRegion(), uint64(account.GetNumber())) + "}"; !c.Rights.hasAccount(right, []byte(group)) {
-			return c.lacks(right, fmt.Sprintf("the account %.200q", fmt.Sprintf("%s/%d", account.GetRegion(), account.GetNumber())))
+	for _, m := range accounts {
+		if group := stemOf(m.GetRegion(), uint64(m.GetNumber())) + "}"; !c.Rights.hasAccount(right, []byte(group)) {
+			return c.lacks(right, fmt.Sprintf("the account %.200q", fmt.Sprintf("%s/%d", m.GetRegion(), m.GetNumber())))
 		}
 	}
 	var prefix []byte
@@ -43,19 +45,31 @@ func (c *Caller) MayUseAccounts(class Class, req proto.Message) error {
 
 // mayCallLedger returns an error unless the caller may send op, which has yet to be checked.
 func (c *Caller) mayCallLedger(op *api.LedgerOp) error {
-	right := LedgerWrite
-	if op.GetBalance() != nil || op.GetEntries() != nil {
-		right = LedgerRead
+	if c.Rights == nil {
+		return nil
 	}
-	switch group := op.GetAccount(); {
-	case c.Rights == nil:
-	case !c.Rights.hasAccount(right, group):
+	right, group := LedgerRead, op.GetAccount()
+	if account.Writes(op) {
+		right = LedgerWrite
+	}
+	if !c.Rights.hasAccount(right, group) {
 		return c.lacks(right, fmt.Sprintf("the account %.200q", group))
-	case op.GetPosts().GetUpkeep() != nil && !c.Rights.hasPrefix(Write, group):
+	}
+	for _, leg := range op.GetWhole().GetTransfer().GetLegs() {
+		if !c.Rights.hasAccount(right, leg.GetAccount()) {
+			return c.lacks(right, fmt.Sprintf("the account %.200q", leg.GetAccount()))
+		}
+	}
+	if op.GetPosts().GetUpkeep() != nil && !c.Rights.hasPrefix(Write, group) {
 		// By claiming to have looked in the archive, it could have an ID paid twice.
 		return c.lacks(Write, fmt.Sprintf("the keys of %.200q", group))
 	}
 	return nil
+}
+
+// HasLedgerRights reports whether the caller may use some accounts without the right to their keys.
+func (c *Caller) HasLedgerRights() bool {
+	return c.Rights != nil && slices.ContainsFunc(c.Rights.grants, func(g Grant) bool { return g.Right == LedgerRead || g.Right == LedgerWrite })
 }
 
 // raw returns the right to keys with which a caller could do all that one of the ledger's rights allows.
@@ -82,8 +96,8 @@ func stemOf(region string, number uint64) string { return fmt.Sprintf("%s/{%08d"
 
 // accountsIn appends every account that a message names at any depth, so that no new field can be overlooked.
 func accountsIn(m protoreflect.Message, found []*api.Merchant) []*api.Merchant {
-	if account, ok := m.Interface().(*api.Merchant); ok {
-		return append(found, account)
+	if merchant, ok := m.Interface().(*api.Merchant); ok {
+		return append(found, merchant)
 	}
 	for field, value := range m.Range {
 		switch {

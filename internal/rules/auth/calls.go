@@ -17,6 +17,8 @@ const (
 	Open
 	// UsesKeys calls need some right to keys, and each of their requests must pass MaySend or MayFollow.
 	UsesKeys
+	// SendsRequests calls need some right to keys or to accounts, and each of their requests must pass MaySend.
+	SendsRequests
 	// ReadsLedger and WritesLedger calls must pass MayUseAccounts.
 	ReadsLedger
 	WritesLedger
@@ -32,7 +34,7 @@ const (
 
 // calls has every call that a node takes from anything but another node. A new one is refused until it is here.
 var calls = tabulate(map[string]map[Class][]string{
-	"leasekeeper.v1.KV":   {UsesKeys: {"Do", "Stream", "Locate"}},
+	"leasekeeper.v1.KV":   {SendsRequests: {"Do", "Stream", "Locate"}},
 	"leasekeeper.v1.Feed": {UsesKeys: {"Follow", "Pull"}},
 	"leasekeeper.v1.Ledger": {
 		ReadsLedger:  {"Balance", "List", "Lookup", "Statement", "GetAccount", "ListAccounts", "Reconcile", "Feed", "TrialBalance", "TornTransfers"},
@@ -95,9 +97,9 @@ func (c *Caller) MayCall(class Class) error {
 	switch class {
 	case Unlisted:
 		return ErrUnlisted
-	case UsesKeys:
-		if c.Rights != nil && c.Rights.read == nil {
-			return fmt.Errorf("%w: it may use only the ledger's service and commands", c.lacks(Read, "any key"))
+	case UsesKeys, SendsRequests:
+		if c.Rights != nil && c.Rights.read == nil && (class == UsesKeys || !c.HasLedgerRights()) {
+			return fmt.Errorf("%w: it may use only the ledger", c.lacks(Read, "any key"))
 		}
 		return c.Has(Client)
 	case Open, ReadsLedger, WritesLedger:

@@ -26,7 +26,7 @@ var (
 		"Condition.value", "Put.value", "Pair.value", "RequestID.nonce", "Posting.id", "Posting.data", "LookupRequest.id", "StatementRequest.after",
 		"StatementRequest.from_date", "StatementRequest.to_date", "OpenAccountRequest.currency",
 		"LedgerTransferRequest.id", "LedgerTransferRequest.data", "LedgerHoldRequest.id", "CaptureRequest.hold", "VoidRequest.hold",
-		"Post.id", "Post.data",
+		"Post.id", "Post.data", "AccountHint.currency", "TransferCall.id", "TransferCall.data", "TransferCall.hold", "LedgerCall.void", "LedgerCall.open", "LedgerCall.lookup",
 		// This only narrows a listing's prefix.
 		"ListAccountsRequest.after",
 		// These are checked by MayUseAccounts.
@@ -79,7 +79,7 @@ func (p fieldPath) build(t *testing.T, text string) proto.Message {
 	req := kind.New()
 	m := req
 	for _, field := range p {
-		for name, key := range map[protoreflect.Name]string{"key": "m/1", "start": "m/1", "end": "m/9"} {
+		for name, key := range map[protoreflect.Name]string{"key": "m/1", "start": "m/1", "end": "m/9", "account": "m/{00000009}"} {
 			if other := m.Descriptor().Fields().ByName(name); other != nil {
 				m.Set(other, protoreflect.ValueOfBytes([]byte(key)))
 			}
@@ -140,7 +140,7 @@ func TestEveryFieldThatCanNameAKeyIsCheckedWhereverItOccurs(t *testing.T) {
 				expect(clientWith(Grant{Write, "m/"}), "z", false)
 				expect(clientWith(Grant{Read, "m/"}), "m/5", keyFields[name] == Read)
 				expect(clientWith(Grant{LedgerWrite, ""}), "m/5", false)
-			case name == "LedgerOp.account":
+			case name == "LedgerOp.account", name == "LegCall.account":
 				expect(clientWith(Grant{LedgerWrite, "m/"}), "m/{00000001}", true)
 				expect(clientWith(Grant{Write, "m/"}), "m/{00000001}", true)
 				expect(clientWith(Grant{LedgerWrite, "m/"}), "z/{00000001}", false)

@@ -10,7 +10,7 @@ import (
 // Right is a way in which keys may be used. Its value is its name in certificates and flags.
 type Right string
 
-// Writing implies reading. The ledger's rights apply only to its service.
+// Writing implies reading. The ledger's rights apply only to its calls.
 const (
 	Read        Right = "read"
 	Write       Right = "write"

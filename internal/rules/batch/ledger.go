@@ -15,7 +15,7 @@ func (c *checker) ledger(op *api.LedgerOp, space api.Space) error {
 	if space != api.Space_SPACE_USER {
 		return errors.New("the ledger's accounts are in the user space")
 	}
-	writes := op.GetPosts() != nil
+	writes := account.Writes(op)
 	c.shape = Shape{Key: op.Account, Writes: writes, Grows: writes}
 	return account.Check(op)
 }
@@ -33,6 +33,8 @@ func (e *Evaluator) ledger(op *api.LedgerOp, out *api.OpResult) (err error) {
 		scan := api.Scan{Reverse: true, MaxKeys: call.Entries.Limit}
 		scan.Start, scan.End = account.EntrySpan((*accountGroup)(e).Room(2*len(op.Account)+64), op)
 		return e.scan(&scan, out)
+	default:
+		return undo(api.Code_CODE_INVALID, "a whole call of the ledger cannot run as an ordinary batch")
 	}
 	return err
 }

@@ -56,7 +56,9 @@ func (l *ledgers) end() {
 // newLedger returns a ledger whose own clock is wrong by the given time.
 func (l *ledgers) newLedger(skew time.Duration) *ledger.Ledger {
 	kv := l.client()
-	kv.typed = skew >= 0 // The other is a program of release 0.4.
+	if skew >= 0 { // The other is a program of release 0.4.
+		kv.support = api.LedgerSupport_LEDGER_SUPPORT_OPS
+	}
 	return ledger.NewDeterministic(kv, func() time.Time { return epoch.Add(l.now + skew).Time() })
 }
 
@@ -67,11 +69,11 @@ func (l *ledgers) client() taskClient {
 // taskClient is a client whose background requests are tasks too.
 type taskClient struct {
 	client.Transactor
-	tasks *tasks
-	typed bool
+	tasks   *tasks
+	support api.LedgerSupport
 }
 
-func (c taskClient) TakesLedgerOps() bool { return c.typed }
+func (c taskClient) LedgerSupport() api.LedgerSupport { return c.support }
 
 func (c taskClient) Start(ctx context.Context, b client.Batch, done func(client.Result, error)) {
 	c.tasks.Go(func() { done(c.Do(ctx, b)) })
