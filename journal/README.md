@@ -136,6 +136,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [ledger-final-answers](ledger-final-answers.md) | Why a refusal is recorded in every account, and why `closed` and `hold-ended` leave the ID free |
 | [ledger-holds](ledger-holds.md) | Where the held amount goes, and expiry without timers |
 | [ledger-service](ledger-service.md) | The ledger from any language, failover by hedged calls, and ordered imports |
+| [ledger-at-the-holder](ledger-at-the-holder.md) | Typed calls, a tag in place of a request ID, and why transfers still run in most callers |
 | [ledger-and-epochs](ledger-and-epochs.md) | How the ledger learns of a recovery |
 | [etcd-api](etcd-api.md) | etcd's API as a layer over batches |
 | [etcd-snapshots](etcd-snapshots.md) | Making etcd's `Range` a snapshot across ranges |
