@@ -19,8 +19,8 @@ For the ledger, east/ is a region's accounts, east/42 is one, and '' is all.`
 var rightUsage = map[auth.Right]string{
 	auth.Read:        "let it read the keys that start with `PREFIX`",
 	auth.Write:       "let it read and write the keys that start with `PREFIX`",
-	auth.LedgerRead:  "let it read the accounts that start with `PREFIX`, through the ledger's service and commands only",
-	auth.LedgerWrite: "let it read and change the accounts that start with `PREFIX`, through the ledger's service and commands only",
+	auth.LedgerRead:  "let it read the accounts that start with `PREFIX`, with no access to their keys",
+	auth.LedgerWrite: "let it read and change the accounts that start with `PREFIX`, with no access to their keys",
 }
 
 // addRightsFlags returns the function that reads them.

@@ -401,8 +401,8 @@ func TestARequestThatReachesOutsideItsRightsChangesNothing(t *testing.T) {
 	}
 	must(t, mentions(fmt.Sprint(err), `"app" lacks the write right to all the keys in ["east/", end)`))
 	must(t, second(kv.Get(ctx, "east/k")))
-	if _, err := dial(auth.LedgerWrite); !errors.Is(err, client.ErrDenied) {
-		t.Errorf("dialling with only the ledger's rights gave %v", err)
+	if _, err := value(dial(auth.LedgerWrite)).Get(ctx, "east/k"); !errors.Is(err, client.ErrDenied) {
+		t.Errorf("a read with only the ledger's rights gave %v", err)
 	}
 }
 
