@@ -55,5 +55,5 @@ The deletion took out about 2,400 lines of product and 2,400 of tests, net, and 
 
 - That the zero roll in `Roll.Carry` was only for 0.2. A range that is rebuilt empty has no old descriptor, and a unit test crashed.
 - That the check for missed revocations was a plain feature gate. It also let a directory with no cluster take `init` and `restore` under TLS, which now has a flag of its own.
-- That stored clusters could go on being opened as confirmed copies. A confirmation now starts an epoch, which can leave a slow node out. Format 1 does not record its last write, so that node saves copies and raises an alarm, though nothing was lost. The test that forbids alarms now opens its directories as originals.
+- That stored clusters could go on being opened as confirmed copies. A confirmation now starts an epoch, which can leave a slow node out. Format 1 does not record its last write, so that node saves copies and raises an alarm, though nothing was lost. The tests now open their directories as originals, which is also the path of a real migration.
 - That the test of two releases covered everything. It left out transfers, feeds and continuous backups, which 0.2 lacked. They now run beside 0.4.

@@ -64,6 +64,7 @@ func loadRecorded(t *testing.T, path string) *crashedCluster {
 	shift := shiftedClock(time.Until(c.Crashed))
 	for _, n := range c.nodes {
 		n.cfg.Region, n.cfg.Clock = c.Regions[filepath.Base(n.cfg.Dir)], shift
+		n.passForOriginal()
 	}
 	return c
 }

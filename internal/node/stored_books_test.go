@@ -82,6 +82,7 @@ func (r *booksRecord) startAtEnd(nodes []*testNode) {
 	shift := shiftedClock(time.Until(r.End.At))
 	for i, n := range nodes {
 		n.cfg.Region, n.cfg.Clock = r.Regions[fmt.Sprint(i+1)], shift
+		n.passForOriginal()
 	}
 	startAll(nodes)
 }

@@ -37,7 +37,7 @@ func stopAll(nodes []*testNode) {
 func nodesIn(t *testing.T, dir string) (nodes []*testNode) {
 	for i := range 5 {
 		n := newNode(t)
-		n.cfg.Dir, n.cfg.Moved, n.cfg.TrustDisk, n.cfg.Migrate = filepath.Join(dir, fmt.Sprint(i+1)), true, true, true
+		n.cfg.Dir, n.cfg.Moved = filepath.Join(dir, fmt.Sprint(i+1)), true
 		nodes = append(nodes, n)
 	}
 	return nodes
@@ -49,7 +49,6 @@ func (n *testNode) passForOriginal() {
 	dir, err := datadir.Open(datadir.Options{FS: vfs.Default, Path: n.cfg.Dir, Region: n.cfg.Region, Migrate: true})
 	must(n.t, err)
 	must(n.t, errors.Join(dir.ProveCurrent(), dir.Close()))
-	n.cfg.TrustDisk = false
 }
 
 func dialAll(t *testing.T, nodes []*testNode) *client.Client {

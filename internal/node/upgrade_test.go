@@ -103,7 +103,6 @@ func TestADirectoryThatCannotRollIsRefusedUnchangedAndIsKeptWhenItMigrates(t *te
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n := nodesIn(t, unzip(t, filepath.Join("testdata", name+".zip")))[0]
-			n.cfg.Migrate = false
 			if advice == "" {
 				must(t, datadir.CheckRolling(vfs.Default, n.cfg.Dir))
 				return
