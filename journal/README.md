@@ -26,6 +26,8 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [admission](admission.md) | One fair queue, metered work, and a limit on writes in flight |
 | [quotas](quotas.md) | Budgets for streamed requests and feeds, and a share of them for each caller |
 | [windows](windows.md) | A backlog waits in the client, and seven controls go. Floods, and 10,000 clients |
+| [retry-storms](retry-storms.md) | Why copies kept a cluster down, and why the newest call goes first |
+| [cpu-quotas](cpu-quotas.md) | Counting a control group's quota as the node's capacity |
 | [heirs-by-capacity](heirs-by-capacity.md) | How a node measures its room, how followers agree on a successor, and why leases now seldom move |
 | [election-storms](election-storms.md) | Where a failover's time goes, relayed entries, quicker moves, and two ways of ordering elections that did not help |
 | [slow-is-not-dead](slow-is-not-dead.md) | Why load no longer lengthens a timeout or sends clients away, and which control loops between nodes stay |
@@ -84,6 +86,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [gc-pacing](gc-pacing.md) | Pacing the garbage collector by load |
 | [closed-timestamps](closed-timestamps.md) | How a range promises that no write will come below a time |
 | [change-feed](change-feed.md) | Each node's history, how a feed finds it, and what it costs |
+| [shared-feed-reader](shared-feed-reader.md) | One reader, one survey and one queue of entries for all of a node's feeds |
 | [new-key-lookups](new-key-lookups.md) | Asking the tables' filters directly, and what else the engine costs on full stores |
 | [lending-by-a-dry-run](lending-by-a-dry-run.md) | How a stopped replica lends records, and gives up only what every replica lacks |
 | [rebuild-rate](rebuild-rate.md) | Pacing snapshots by delay, their CPU for each byte, and failovers with cold caches |
@@ -151,6 +154,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [audit-losses](audit-losses.md) | Records that are synced before their change, an archive that a flood cannot erase, and revocations that outlast a restore |
 | [trial-balance](trial-balance.md) | Adding up every account at one moment, with no old versions |
 | [etcd-watch](etcd-watch.md) | How much of etcd's Watch the feed can serve |
+| [http-connections](http-connections.md) | HTTP/2, and a limit on connections that cuts no call |
 | [archive-and-tails](archive-and-tails.md) | Why a busy merchant's posts and a fee account's transfers waited for archiving |
 | [shared-gets](shared-gets.md) | One request for a client's identical reads, and where the client's CPU goes |
 | [sizing-pings](sizing-pings.md) | Answering gRPC's window-sizing pings late, and what each interface costs against etcd |
