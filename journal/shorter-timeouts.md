@@ -10,14 +10,14 @@ machines' CPU. A prototype with heartbeats of 10 ms and a timeout of 100 took a 
 
 | Question | Choice | Why not otherwise |
 |---|---|---|
-| Who gets short timeouts | A node that serves 1,000 requests a second asks for them, and keeps them for 10 s after | For a light node, heartbeats would be most of its work, and few callers would gain |
+| Who gets short timeouts | A node that serves 1,000 requests a second asks for them, and keeps them for 10 s after, unless it is starved | For a light node, heartbeats would be most of its work, and few callers would gain |
 | How often | 15 ms | A timeout runs from the last heartbeat, so 10 ms detects nothing sooner. It would shorten a promise by 12 ms, for 33 more packets a second on each link. At 15 ms, a slower link simply skips every other tick |
 | To whom | The nearest majority of regions, and everybody while any peer is a suspect | A region's loss needs the farthest voter's promise to end too, so the far peers cannot keep promises of 250 ms. They keep only the slower rate |
 | The promise | The holder can rely on it for the link's round trip and 60 ms: 107 ms at 30, 124 at 45, 160 at 75 and 300 at 150 | One length for all links, from the trip to a majority, would end a far promise 60 ms sooner. But when the near region failed, the holder could count no far promise for about 115 ms |
 | The timeout | 100 ms, or the round trip and 60 ms | After an observer's own hiccup, a far peer's heartbeats count again only once they echo a new one. A flat 100 ms would time the far peers out each time |
 | False alarms | Steps of 100, 150, 250 and 750 ms, each remembered for a minute. Gaps count even while the node is light | One alarm used to bring 750 ms. A machine that stalls for 110 ms would then never have a quick failover |
 | A stalled sync | The node stops proposing 50 ms before the shortest timeout that a peer gives it. Its slowest sync of the last 2 s is not a stall | A promise is shortened by the stall, so a disk with syncs of 50 ms would lapse its promises in every one |
-| Clients | A frame tells the node's timeout. The client leaves after 70% of it and a round trip, and a false alarm brings back 250 ms for a minute | A fixed 50 ms would leave every node of 0.4, and every light or noisy one. Sweeps can stay at 20 ms, since requests are needed only when the heir has won |
+| Clients | A frame tells the node's timeout. The client leaves after 90% of it and a round trip, and a false alarm brings back 250 ms for a minute | A fixed 50 ms would leave every node of 0.4, and every light or noisy one. Keepalives of 20 ms were built and taken out: they are shorter than a write, so a light caller would get two more frames with each. They stay at 50 ms and sweeps at 20, since requests are needed only when the heir has won |
 
 The elections' own times were left alone. `ElectionTime`, `VoteTime` and `stagger` are counted in round trips of up to 150 ms, and not in timeouts, so
 scaling them with the timeout would let a second candidate spoil a far election. They should follow the measured trip, which was not built.

@@ -16,12 +16,12 @@ func TestANodeIsLeftAsSoonAsItsPeersWouldReplaceIt(t *testing.T) {
 		away, since, want time.Duration
 	}{
 		"it tells of no timeout":         {want: silence},
-		"it tells of a short one":        {told: 100, want: 70 * ms},
-		"it is far":                      {told: 100, trip: 75 * ms, want: 145 * ms},
+		"it tells of a short one":        {told: 100, want: 90 * ms},
+		"it is far":                      {told: 100, trip: 75 * ms, want: 165 * ms},
 		"it is very far":                 {told: 100, trip: 300 * ms, want: silence},
 		"it was left, and was only slow": {told: 100, away: 20 * ms, want: silence},
-		"that was long ago":              {told: 100, away: 20 * ms, since: falseAlarmMemory, want: 70 * ms},
-		"it had really failed":           {told: 100, away: time.Second, want: 70 * ms},
+		"that was long ago":              {told: 100, away: 20 * ms, since: falseAlarmMemory, want: 90 * ms},
+		"it had really failed":           {told: 100, away: time.Second, want: 90 * ms},
 	} {
 		var l liveness
 		if c.away > 0 {

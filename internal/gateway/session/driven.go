@@ -106,9 +106,8 @@ func (s *Session) Flush(out Outlet, now clock.Mono) (again clock.Mono) {
 	s.mu.Lock()
 	again = clock.Never
 	if s.requests > 0 {
-		every := KeepaliveEvery(s.timeout())
-		if again = s.keepalives.lastFrame.Add(every); again <= now || r.queue.len() > 0 {
-			again, s.keepalives.due = now.Add(every), true
+		if again = s.keepalives.lastFrame.Add(KeepaliveEvery); again <= now || r.queue.len() > 0 {
+			again, s.keepalives.due = now.Add(KeepaliveEvery), true
 		}
 	}
 	due := s.keepalives.due || r.queue.len() > 0 || s.client.WindowGrew()

@@ -149,6 +149,9 @@ func TestTheRateFollowsTheLoadAndTheNeed(t *testing.T) {
 		eased.holder.NoteRequests(eased.now.Mono)
 		eased.run(time.Second)
 	}
+	starved := newBusyPair(t, false)
+	starved.holder.NoteStarved(true)
+	starved.run(askedFor + health.Tick)
 	worried := newBusyPair(t, true)
 	suspect := worried.holder.Add(3)
 	suspect.Accept(3, clock.Never)
@@ -164,6 +167,7 @@ func TestTheRateFollowsTheLoadAndTheNeed(t *testing.T) {
 		{"a light load", newPair(t), health.QuickInterval},
 		{"a heavy one", newBusyPair(t, false), health.FastInterval},
 		{"which has eased", eased, health.QuickInterval},
+		{"on a starved node", starved, health.QuickInterval},
 		{"a spare peer", newBusyPair(t, true), health.QuickInterval},
 		{"while another is a suspect", worried, health.FastInterval},
 	} {

@@ -71,7 +71,7 @@ func (s *stream) keepAlive() {
 		return
 	}
 	session.armed = true
-	s.after(serving.KeepaliveEvery(s.server.store.Peers.Heartbeats.Timeout()), func() {
+	s.after(serving.KeepaliveEvery, func() {
 		if !s.checkServer() {
 			return
 		}
