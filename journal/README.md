@@ -72,6 +72,8 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [evaluate-once](evaluate-once.md) | Logging a write's effects in place of its request |
 | [state-speed](state-speed.md) | What a post, a read and a list cost in the state engine |
 | [full-stores](full-stores.md) | Sizing the engine for a full node, cheaper compactions and lookups, and why the log is not written directly |
+| [tuning-pebble](tuning-pebble.md) | Compression only where it pays, a larger write buffer, and why row blocks were not adopted |
+| [own-engine](own-engine.md) | A prototype with tiered runs for each range, and why Pebble stays |
 | [cheaper-writes](cheaper-writes.md) | Deferring followers' writes, caching small keys, and what else cut a request's cost |
 | [cpu-profile](cpu-profile.md) | Where a request's CPU goes, three small gains, and six attempts that failed |
 | [request-ids](request-ids.md) | Where request IDs live, and how they are forgotten |

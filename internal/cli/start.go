@@ -96,7 +96,7 @@ current, or after 'node confirm'.`,
 	flags.BoolVar(&cfg.Migrate, "migrate", false, "open a directory that cannot be upgraded by rolling, once every node of the earlier release has stopped")
 	flags.BoolVar(&cfg.TrustDisk, "trust-disk", false, "promise that the disk is never restored from a snapshot, so that the node confirms itself once a range has waited a minute for it")
 	flags.Var(&cache, "cache", "memory for the state engine's caches (default 3/8 of the machine's or container's)")
-	flags.Var(&memTable, "memtable", "memory for each of the state engine's write buffers (default 1/12 of --cache, from 32MiB to 256MiB)")
+	flags.Var(&memTable, "memtable", "memory for each of the state engine's write buffers (default 1/6 of --cache, from 32MiB to 512MiB)")
 	flags.Var(&headroom, "gc-headroom", "garbage that a busy node may keep to save CPU, unless GOGC is set")
 	flags.Var(&snapshotRate, "snapshot-rate", "limit on all the snapshots that the node sends (default: as fast as they can go without delaying requests)")
 	flags.Var(&logRetention, "log-retention", "the log that the node keeps for peers that are away (default 1GiB)")

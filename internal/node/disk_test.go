@@ -14,10 +14,10 @@ func TestNearlyFull(t *testing.T) {
 		free, total   uint64
 		wasFull, want bool
 	}{
-		{2*gib - 1, 1000 * gib, false, true},
-		{2 * gib, 1000 * gib, false, false},
-		{2 * gib, 1000 * gib, true, true},
-		{5 * gib / 2, 1000 * gib, true, false},
+		{4*gib - 1, 1000 * gib, false, true},
+		{4 * gib, 1000 * gib, false, false},
+		{4 * gib, 1000 * gib, true, true},
+		{5 * gib, 1000 * gib, true, false},
 		{gib/2 - 1, 4 * gib, false, true},
 		{gib / 2, 4 * gib, false, false},
 		{249, 1000, false, true},

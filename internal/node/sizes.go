@@ -13,14 +13,14 @@ const (
 	minEngineBytes = 1 << 20
 	// maxMemTableBytes keeps a write buffer well within the 4 GiB that Pebble can address.
 	maxMemTableBytes = 2 << 30
-	// A default write buffer is between these sizes. One above the larger saves few
-	// compactions, and lengthens the log that a restart must apply again.
-	smallMemTable, largeMemTable = 32 << 20, 256 << 20
+	// A default write buffer is between these sizes. One above the larger saves more compactions,
+	// but a stop would have no time to flush it, and a restart has more log to apply again.
+	smallMemTable, largeMemTable = 32 << 20, 512 << 20
 )
 
 // sizeCache gives the engine's cache three eighths of memory by default. On a machine of
 // 8 GiB that holds the indexes and filters of 427 GB, which take about 2 GB. The write
-// buffers take a sixteenth, and up to an eighth while the disk is behind.
+// buffers take an eighth, and borrow as much again from the cache while the disk is behind.
 //
 // If memory is known, and not a guess, sizes that cannot fit in it are refused.
 func (c *Config) sizeCache(memory int64, known bool) error {
@@ -40,7 +40,7 @@ func (c *Config) sizeCache(memory int64, known bool) error {
 }
 
 func (c *Config) usualMemTable() int64 {
-	return min(max(c.CacheBytes/12, smallMemTable), largeMemTable)
+	return min(max(c.CacheBytes/6, smallMemTable), largeMemTable)
 }
 
 // memTableBytes returns the size of a write buffer for a disk of the given size. By default

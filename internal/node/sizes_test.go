@@ -14,11 +14,12 @@ func TestTheEngineIsSizedFromMemoryAndDisk(t *testing.T) {
 		cache, memTable int64
 		refusal         string
 	}{
-		"a full node":           {memory: 8 * GiB, disk: 1000 * GiB, cache: 3 * GiB, memTable: 256 * MiB},
-		"a large machine":       {memory: 64 * GiB, disk: 1000 * GiB, cache: 24 * GiB, memTable: 256 * MiB},
+		"a full node":           {memory: 8 * GiB, disk: 1000 * GiB, cache: 3 * GiB, memTable: 512 * MiB},
+		"a large machine":       {memory: 64 * GiB, disk: 1000 * GiB, cache: 24 * GiB, memTable: 512 * MiB},
 		"a small container":     {memory: 512 * MiB, disk: 1000 * GiB, cache: 192 * MiB, memTable: 32 * MiB},
+		"a disk of 40 GiB":      {memory: 8 * GiB, disk: 40 * GiB, cache: 3 * GiB, memTable: 256 * MiB},
 		"a small disk":          {memory: 8 * GiB, disk: GiB, cache: 3 * GiB, memTable: 32 * MiB},
-		"a given cache":         {given: Config{CacheBytes: 768 * MiB}, memory: 8 * GiB, disk: 1000 * GiB, cache: 768 * MiB, memTable: 64 * MiB},
+		"a given cache":         {given: Config{CacheBytes: 768 * MiB}, memory: 8 * GiB, disk: 1000 * GiB, cache: 768 * MiB, memTable: 128 * MiB},
 		"the least of each":     {given: Config{CacheBytes: MiB, MemTableBytes: MiB}, memory: GiB, disk: GiB, cache: MiB, memTable: MiB},
 		"a cache with no unit":  {given: Config{CacheBytes: 512}, memory: GiB, refusal: "--cache is 512 bytes"},
 		"a buffer with no unit": {given: Config{MemTableBytes: 32}, memory: GiB, refusal: "--memtable is 32 bytes"},

@@ -4,7 +4,7 @@ package disk
 const minReserve = 512 << 20
 
 // MaxReserve is the Reserve of a large disk.
-const MaxReserve = 2 << 30
+const MaxReserve = 4 << 30
 
 // Reserve is the free space that deletes, compactions and the log need on a disk of the given size.
 // It is a twentieth of the disk, within the bounds, and a quarter at most.

@@ -18,6 +18,7 @@ var (
 	fullPosts    = flag.Int("posts", 1_000_000, "the posts that fill BenchmarkFullStore's store, of about 750 bytes")
 	fullMemTable = flag.Int64("memtable-kib", 4<<10, "its write buffer, from which its levels follow")
 	fullCache    = flag.Int64("cache-kib", 12<<10, "its cache")
+	fullJSON     = flag.Bool("json-entries", false, "give its entries data that compresses")
 	fullSpare    = flag.Uint64("spare-kib", 11<<10, "its SpareBytes, from which its stripes follow. With 0 it has none")
 )
 
@@ -27,6 +28,9 @@ func BenchmarkFullStore(b *testing.B) {
 	const entriesEach, commitEvery = 250, 256
 	n := open(b, Options{FS: vfs.Default, Dir: b.TempDir(), CacheBytes: *fullCache << 10, MemTableBytes: *fullMemTable << 10, SpareBytes: *fullSpare << 10})
 	st, seqs, text := n.create(1, "", ""), make([]int, *fullPosts/entriesEach), []byte(noise(1<<20))
+	if *fullJSON {
+		text = []byte(orders(len(text)))
+	}
 	// follow stores what a follower does for a post.
 	serial := 0
 	follow := func(posts int) {
@@ -66,8 +70,8 @@ func BenchmarkFullStore(b *testing.B) {
 	before := paced(*fullPosts * 3 / 4)
 	began, posts := cpuTime(b), *fullPosts/4
 	written := paced(posts) - before
-	b.Logf("the last quarter took %v and wrote %d bytes a post, and a read searches %d levels",
-		(cpuTime(b)-began)/time.Duration(posts), written/uint64(posts), n.db.Metrics().ReadAmp())
+	b.Logf("the last quarter took %v and wrote %d bytes a post, a post takes %d bytes of disk, and a read searches %d levels",
+		(cpuTime(b)-began)/time.Duration(posts), written/uint64(posts), n.db.Metrics().Total().TablesSize/int64(*fullPosts), n.db.Metrics().ReadAmp())
 
 	each := func(name string, do func(group string, i int)) {
 		b.Run(name, func(b *testing.B) {

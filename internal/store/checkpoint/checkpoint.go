@@ -21,12 +21,16 @@ var defaultRetention = loop.Retention{
 	Growth:   loop.LogSize{Bytes: 64 << 20, Entries: 200_000},
 }
 
+// postBytes is about what a post takes in the log. Smaller entries bring a checkpoint by their number.
+const postBytes = 1 << 10
+
 // RetentionFor lets a write buffer of the given size nearly fill between two checkpoints,
 // each of which flushes it. A write takes about a third more room there than in the log.
 // If extendedBytes is not zero, it replaces the default, and no other limit is above it.
 func RetentionFor(memTableBytes, extendedBytes int64) loop.Retention {
 	r := defaultRetention
 	r.Growth.Bytes = max(r.Growth.Bytes, memTableBytes*2/3)
+	r.Growth.Entries = max(r.Growth.Entries, int(r.Growth.Bytes/postBytes))
 	if extendedBytes != 0 {
 		r.Usual.Bytes, r.Extended.Bytes, r.Growth.Bytes = min(r.Usual.Bytes, extendedBytes), extendedBytes, min(r.Growth.Bytes, extendedBytes)
 	}

@@ -36,7 +36,7 @@ func (c *fullLab) addFlags(cmd *cobra.Command) {
 	f.IntVar(&c.entries, "entries", c.entries, "the entries that each merchant starts with, of about 750 bytes")
 	f.IntVar(&c.scale, "scale", c.scale, "what the cache, the write buffers and the levels are divided by")
 	f.IntVar(&c.fullCacheMiB, "full-cache-mib", 3072, "the cache of a full node; the default is that for 8 GiB of memory")
-	f.IntVar(&c.fullMemTableMiB, "full-memtable-mib", 256, "the write buffer of a full node")
+	f.IntVar(&c.fullMemTableMiB, "full-memtable-mib", 512, "the write buffer of a full node")
 	f.BoolVar(&c.cold, "cold", c.cold, "keep the tables out of the kernel's page cache, as on a machine with far more data than memory")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 }
