@@ -14,7 +14,16 @@ import (
 // candidate that lacks them loses its election, and one that has them spends a round trip on finding
 // out who does not. So followers relay those entries to each other while they wait for the leader to time out.
 //
-// To Raft, a relay is an append from that leader which was slow to arrive.
+// To Raft, a relay is an append from that leader which was slow to arrive. But it has no commit index, so it
+// stops short of any change of membership: a log that has two must know that the first has committed.
+
+// beforeChange returns the entries up to the first change of membership.
+func beforeChange(entries []raftlog.Entry) []raftlog.Entry {
+	if i := slices.IndexFunc(entries, func(e raftlog.Entry) bool { return e.Conf }); i >= 0 {
+		return entries[:i]
+	}
+	return entries
+}
 
 // Relay sends the other followers the leader's entries that have not applied here, if the last of
 // them was appended after the given time.
@@ -27,7 +36,10 @@ func (g *Group) Relay(after clock.Mono) {
 	if term, _ := s.log.Term(s.applied); term != g.standing.Term {
 		return
 	}
-	entries := g.entriesFrom(s.applied + 1)
+	entries := beforeChange(g.entriesFrom(s.applied + 1))
+	if len(entries) == 0 {
+		return
+	}
 	for _, member := range g.node.Membership().Replicas {
 		if member.Votes() && member.ID != leader && member.ID != g.key.Replica {
 			g.host.outgoing = Message{
@@ -49,8 +61,8 @@ func (g *Group) TakeRelay(m *Message, leader ranges.ReplicaID, genuine func(comm
 	if term, _ := g.storage.log.Term(last); term != m.Term || last < m.index || last-m.index >= uint64(len(m.entries)) {
 		return
 	}
-	lacked := m.entries[last-m.index:]
-	if slices.ContainsFunc(lacked, func(e raftlog.Entry) bool {
+	lacked := beforeChange(m.entries[last-m.index:])
+	if len(lacked) == 0 || slices.ContainsFunc(lacked, func(e raftlog.Entry) bool {
 		data, _ := command(&e) // Decode has checked that each entry holds a command.
 		return e.Term != m.Term || !genuine(data)
 	}) {

@@ -1,7 +1,10 @@
 package consensus
 
 import (
+	"slices"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
@@ -56,5 +59,37 @@ func TestRelayIsIgnored(t *testing.T) {
 		if c.settle(); c.campaign(5) {
 			t.Errorf("a relay %s was taken", name)
 		}
+	}
+}
+
+// A relay has no commit index. If it brought a second change of membership, its receiver could campaign among voters
+// that are two changes old, with a log that lets it win. Their majorities need not meet those of the present voters.
+func TestARelayDoesNotLetAnOldMembershipElectALeader(t *testing.T) {
+	c, leader := ledByOne(t, 5)
+	leader.change(ranges.Step{Kind: ranges.AddLearner, Node: 6})
+	c.start(6, vfs.NewCrashableMem(), leader.state)
+	leader.Installed(6, leader.state.Applied.Index)
+	c.settle()
+	// Replica 2 gets the first change and not its commit, and replica 3 the second change and not its commit.
+	c.lose = func(m *Message) bool { return m.To == 5 || m.To == 2 && len(m.entries) == 0 }
+	leader.change(ranges.Step{Kind: ranges.EnterJoint, Node: 6, Outgoing: 5})
+	c.lose = func(m *Message) bool { return m.To == 5 || m.To == 2 || m.To == 3 && len(m.entries) == 0 }
+	c.nodes[3].host.SetTime(100)
+	leader.change(leave)
+
+	c.lose = func(m *Message) bool {
+		return slices.Contains([]ranges.ReplicaID{2, 3, 5}, m.From) != slices.Contains([]ranges.ReplicaID{2, 3, 5}, m.To)
+	}
+	leader.write("acknowledged", Announced)
+	c.wantApplied(1, "acknowledged")
+	// This is what release 0.4 relays.
+	three := c.nodes[3]
+	relay := &Message{Kind: Relay, From: 3, To: 2, Term: leader.Standing().Term, index: three.storage.applied, entries: slices.Clone(three.entriesFrom(three.storage.applied + 1))}
+	c.nodes[2].TakeRelay(relay, 1, anyCommand)
+	if c.campaign(2) {
+		t.Errorf("replica 2 leads, and has committed %v where the write is %v", c.nodes[2].Committed(), leader.latest.Position)
+	}
+	if three.Relay(99); len(c.queue) > 0 {
+		t.Errorf("a change is relayed, which release 0.4 would take: %+v", c.queue[0])
 	}
 }
