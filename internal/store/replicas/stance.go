@@ -52,9 +52,10 @@ func (r *Replica) stanceAfter(d keeper.Decision, facts *keeper.Range) rows.Stanc
 	}
 }
 
-// followersStance is for one whose leader is healthy.
+// followersStance is for one whose leader is healthy. A leader that the descriptor does not list
+// yet is forgotten as soon as another stranger writes, with no event.
 func (r *Replica) followersStance() rows.Stance {
-	if r.bystander() && !r.mayAwaitProof() {
+	if _, listed := r.State.Desc.Replica(r.Group.Standing().Leader); listed && r.bystander() && !r.mayAwaitProof() {
 		return rows.Following
 	}
 	return rows.Unsettled
