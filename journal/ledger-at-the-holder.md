@@ -51,6 +51,15 @@ So a node builds it only from the call: the time and the writer come from the re
 
 That was not enough. The next holder knew nothing of the accounts and read them first, which cost a round trip to the far leg: the worst wait was 580 ms against 480. Replies now give the caller each account's currency and whether it has had a hold, and calls bring that back as a hint.
 
+These are the worst waits, in ms, of seven runs that each kill and then pause the holder. Both kinds of caller ran side by side.
+
+| | Post | Hold | Transfer | Capture |
+|---|---|---|---|---|
+| The caller makes the requests | 200 to 350 | 120 to 340 | 380 to 490 | 490 to 630 |
+| The holder's node makes them | 210 to 350 | 160 to 330 | 340 to 500 | 600 to 720 |
+
+A capture is still about 100 ms slower. It begins by reading every leg, and the next node must read the far one again.
+
 An error that is not final travels as a refusal, and a final one as a result. The router then turns the former into an unknown outcome if another attempt is still unanswered, as it does for any write.
 
 ## Who makes the other calls

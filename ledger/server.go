@@ -188,7 +188,8 @@ func (s Server) statement(ctx context.Context, m Merchant, call *api.StatementCa
 		return err
 	}
 	reply.Last = min(call.GetLast(), newest)
-	last, failed := min(reply.Last, min(mark.Last, maxSeq)+MaxList), error(nil)
+	// The service reads one entry past its own longest page.
+	last, failed := min(reply.Last, min(mark.Last, maxSeq)+MaxList+1), error(nil)
 	add := func(e DatedEntry, err error) bool {
 		if failed = err; err == nil {
 			reply.Entries, size = append(reply.Entries, e.proto()), size+len(e.ID)+len(e.Data)

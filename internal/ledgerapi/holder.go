@@ -25,6 +25,8 @@ import (
 const (
 	// maxCalls bounds the goroutines of the calls that a node is making. It carries 20,000 a second through a failover.
 	maxCalls = 16 << 10
+	// maxPaging bounds the calls that gather a page of entries, at up to 7 MB each. The others wait for their turn.
+	maxPaging = 64
 	// longestCall is as long as a request's ID lasts. The first statement after a recovery reads the account's whole history.
 	longestCall = batch.IDLifetime
 	// An aborted transaction is sent again after a pause that doubles up to the longest, as a router would.
@@ -41,6 +43,7 @@ type Holder struct {
 	store   ServeFunc
 	route   Route
 	running atomic.Int64
+	paging  chan struct{}
 }
 
 // Route takes a request to its ranges, with the node's own rights.
@@ -48,7 +51,7 @@ type Route func(context.Context, *api.Request) *api.Response
 
 // NewHolder returns the holder of a node in the given cluster.
 func NewHolder(cluster string, store ServeFunc, route Route) *Holder {
-	h := &Holder{store: store, route: route}
+	h := &Holder{store: store, route: route, paging: make(chan struct{}, maxPaging)}
 	h.server = ledger.NewServer(ledger.NewInCluster(holdersStore{client.Through(h.do).(client.Transactor)}, cluster))
 	return h
 }
@@ -115,8 +118,20 @@ func (h *Holder) start(req *api.Request, begun *api.Response, ticket *admission.
 		defer h.running.Add(-1)
 		ctx, cancel := context.WithTimeout(context.WithValue(context.Background(), callKey{}, c), timeout)
 		defer cancel()
-		done(c.respond(h.server.Serve(ctx, c.op, c.id, posted)))
+		done(h.run(ctx, c, posted))
 	}()
+}
+
+func (h *Holder) run(ctx context.Context, c *call, begun *api.Posted) *api.Response {
+	if whole := c.op.GetWhole(); whole.GetStatement() != nil || whole.GetOlder() != nil {
+		select {
+		case h.paging <- struct{}{}:
+			defer func() { <-h.paging }()
+		case <-ctx.Done():
+			return c.respond(nil, &api.Error{Code: api.Code_CODE_OVERLOADED, Message: fmt.Sprintf("the node is already reading %d pages of entries", maxPaging)})
+		}
+	}
+	return c.respond(h.server.Serve(ctx, c.op, c.id, begun))
 }
 
 type callKey struct{}
@@ -136,6 +151,8 @@ type call struct {
 	after int64
 	// source has what the responses from the account's range have said of that.
 	source api.Response
+	// behind is the refusal of a replica that is in a lower recovery epoch than the caller, which can prove its own.
+	behind *api.Error
 	// sent counts the transactions that have been sent, by their digests.
 	sent map[[sha256.Size]byte]uint64
 }
@@ -212,6 +229,9 @@ func (c *call) note(resp *api.Response, own bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.after = max(c.after, resp.Timestamp)
+	if own && resp.Error.GetCode() == api.Code_CODE_OLDER_EPOCH {
+		c.behind = resp.Error
+	}
 	if s := &c.source; own && resp.RangeId != 0 {
 		s.RangeId, s.NodeId, s.LeaseSequence, s.RecoveryEpoch = resp.RangeId, resp.NodeId, resp.LeaseSequence, resp.RecoveryEpoch
 		if s.Revision = max(s.Revision, resp.Revision); resp.EpochSpan != nil {
@@ -225,6 +245,9 @@ func (c *call) respond(result *api.OpResult, failure *api.Error) *api.Response {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := &c.source
+	if failure != nil && c.behind != nil && s.RangeId == 0 {
+		failure = c.behind
+	}
 	resp := &api.Response{
 		Error: failure, Timestamp: c.after, Revision: s.Revision,
 		RangeId: s.RangeId, NodeId: s.NodeId, LeaseSequence: s.LeaseSequence, RecoveryEpoch: s.RecoveryEpoch,

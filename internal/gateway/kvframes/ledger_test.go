@@ -11,13 +11,18 @@ import (
 	"tallybrook.example/leasekeeper/ledger"
 )
 
+// typed is a client of a cluster that takes the ledger's own operations.
+type typed struct{ client.Requester }
+
+func (typed) LedgerSupport() api.LedgerSupport { return api.LedgerSupport_LEDGER_SUPPORT_OPS }
+
 // ledgerRequests returns the encoded requests of the ledger's main calls.
 func ledgerRequests(t testing.TB) map[string][]byte {
 	var last []byte
-	books := ledger.New(client.Through(func(_ context.Context, req *api.Request) (_ *api.Response, err error) {
+	books := ledger.New(typed{client.Through(func(_ context.Context, req *api.Request) (_ *api.Response, err error) {
 		last, err = req.MarshalVT()
 		return nil, errors.Join(err, errors.ErrUnsupported)
-	}))
+	})})
 	sent := func(_ any, err error) []byte {
 		if !errors.Is(err, errors.ErrUnsupported) {
 			t.Fatalf("the call sent no request: %v", err)

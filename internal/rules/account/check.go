@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 )
 
 // MaxPosts is the most that one operation has.
@@ -69,11 +70,19 @@ func checkLegs(first []byte, t *api.TransferCall) error {
 	return nil
 }
 
-// IsGroup reports whether key is REGION/{NNNNNNNN}, with a region that is not empty and has no '}'.
+// IsGroup reports whether key is REGION/{NNNNNNNN}, with a region that is not empty and has no '}'. Among
+// another account's archived IDs there is no such group, and its keys could be in several ranges.
 func IsGroup(key []byte) bool {
 	number := len(key) - NumberDigits - len("}")
-	return number > len("/{") && bytes.IndexByte(key, '}') == len(key)-1 && bytes.HasSuffix(key[:number], []byte("/{")) &&
-		len(bytes.TrimLeft(key[number:], "0123456789")) == len("}")
+	if number <= len("/{") || string(key[number-len("/{"):number]) != "/{" || bytes.IndexByte(key, '}') != len(key)-1 {
+		return false
+	}
+	for _, c := range key[number : number+NumberDigits] {
+		if c < '0' || c > '9' {
+			return false
+		}
+	}
+	return keys.IsShared(key)
 }
 
 func checkPosts(group []byte, posts []*api.Post) error {

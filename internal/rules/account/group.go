@@ -30,33 +30,37 @@ type Stored struct {
 // ErrNotNumbers means that a head holds something else, as it does while its account is suspended.
 var ErrNotNumbers = errors.New("the account's head does not hold the ledger's numbers")
 
-// keys builds the keys of one account.
-type keys struct {
+// accountKeys builds the keys of one account.
+type accountKeys struct {
 	Group
 	// stem is REGION/{NNNNNNNN.
 	stem []byte
 }
 
-func keysOf(g Group, op *api.LedgerOp) keys { return keys{g, op.Account[:len(op.Account)-len("}")]} }
+func keysOf(g Group, op *api.LedgerOp) accountKeys {
+	return accountKeys{g, op.Account[:len(op.Account)-len("}")]}
+}
 
 // key returns the key that has the given name, with room for more bytes.
-func (k keys) key(name string, more int) []byte {
+func (k accountKeys) key(name string, more int) []byte {
 	return append(append(k.Room(len(k.stem)+len(name)+more), k.stem...), name...)
 }
 
-func (k keys) withID(place string, id []byte) []byte { return append(k.key(place, len(id)), id...) }
+func (k accountKeys) withID(place string, id []byte) []byte {
+	return append(k.key(place, len(id)), id...)
+}
 
-func (k keys) numbered(place string, n int64, width, more int) []byte {
+func (k accountKeys) numbered(place string, n int64, width, more int) []byte {
 	return AppendPadded(k.key(place, maxNumberBytes+more), n, width)
 }
 
 // counters reads a key that holds so many numbers, which stay 0 if it is missing. It reports false if the key holds anything else.
-func (k keys) counters(name string, into []int64) (ok bool, _ error) {
+func (k accountKeys) counters(name string, into []int64) (ok bool, _ error) {
 	found, err := k.Get(k.key(name, 0))
 	return !found.Exists || parseCounters(found.Value, into), err
 }
 
-func (k keys) putCounters(key []byte, counters ...int64) error {
+func (k accountKeys) putCounters(key []byte, counters ...int64) error {
 	return k.Put(key, appendCounters(k.Room(len(counters)*maxNumberBytes), counters...), 0)
 }
 

@@ -42,7 +42,7 @@ func WriterOfPost(p *api.Post, position int, request uint64) uint64 {
 // later attempt of the request. If not, the caller must remember them under the request's ID.
 func Post(g Group, op *api.LedgerOp, at Instant) (_ *api.Posted, lasting bool, _ error) {
 	call := op.GetPosts()
-	b := book{keys: keysOf(g, op), call: call, at: at}
+	b := book{accountKeys: keysOf(g, op), call: call, at: at}
 	if err := b.open(); err != nil {
 		return nil, false, err
 	}
@@ -81,7 +81,7 @@ func newPosted(posts int) (*api.Posted, []api.FirstAnswer) {
 
 // book is an account's counters during one operation. They are read once and written once, however many posts it has.
 type book struct {
-	keys
+	accountKeys
 	call *api.Posts
 	at   Instant
 
