@@ -22,7 +22,8 @@ machines' CPU. A prototype with heartbeats of 10 ms and a timeout of 100 took a 
 The elections' own times were left alone. `ElectionTime`, `VoteTime` and `stagger` are counted in round trips of up to 150 ms, and not in timeouts, so
 scaling them with the timeout would let a second candidate spoil a far election. They should follow the measured trip, which was not built.
 
-Safety is unchanged, since each promise carries its own length. Half of the simulation's seeds now count any request as a heavy load.
+The proof of support is unchanged, since each promise carries its own length. One guard did rest on the old timeout: a caller's wall clock showed a freeze of two machines only if it was 250 ms ahead,
+and a successor can now serve sooner than that. The limit is now 100 ms. A caller whose clock really is that far ahead waits a round trip for each read that has no sample. Half of the simulation's seeds now count any request as a heavy load.
 
 ## What went wrong on the way
 

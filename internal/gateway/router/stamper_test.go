@@ -47,7 +47,7 @@ func TestAStampWithNoSampleStillHasTheWallClock(t *testing.T) {
 
 func TestANodeThatIsBehindItsCallerDoesNotStampForIt(t *testing.T) {
 	own, now := &api.Stamp{Sample: &api.ClockSample{}}, stampsBegin.Wall
-	for ahead, passedOn := range map[time.Duration]bool{-time.Hour: false, 250 * time.Millisecond: false, 251 * time.Millisecond: true} {
+	for ahead, passedOn := range map[time.Duration]bool{-time.Hour: false, 100 * time.Millisecond: false, 101 * time.Millisecond: true} {
 		given := &api.Stamp{Sample: &api.ClockSample{}, WallNanos: int64(now.Add(ahead))}
 		if got := stampOnward(given, own, now); (got.Sample == nil && got.WallNanos == given.WallNanos) != passedOn {
 			t.Errorf("for a caller that is %v ahead, it sends %v", ahead, got)

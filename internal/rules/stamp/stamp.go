@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
 const (
@@ -34,8 +35,8 @@ const (
 	kept = 12
 
 	// lag is how far a wall clock may be behind a caller's with no suspicion. A freeze that is
-	// shorter hardly leaves time for a successor to be elected, and then to acknowledge a write.
-	lag = 250 * time.Millisecond
+	// shorter leaves no time for a successor to be elected, and then to acknowledge a write.
+	lag = health.ShortTimeout
 )
 
 // SuggestsFreeze reports whether a caller's wall clock is so far ahead of this machine's that this one
