@@ -49,3 +49,6 @@ take a fifth each, and there is no constant. The rest of a flow's backlog is a s
 
 In the unit test, a merchant with 70% of the traffic has its posts stalled for three seconds, with room for 300 requests. No balance or list, its own
 included, takes over 25 ms. Very many stalled merchants, as when a region is down, can still fill the limit, and the sender then waits as before.
+
+The first version woke a job's goroutine while it held the pool's lock. That showed only when the generator itself was short of CPU. In the test of overload, at 45,000 requests a second
+from two busy cores, the median send lag was 2.2 and 1.4 s, and the first of those runs failed for it. The old pool had 0.7 and 0.8 s. With the goroutine woken after the lock is released, it was 0.9 and 0.02 s.

@@ -46,7 +46,6 @@ func (s *senders) open(limit int, do func(job)) {
 func (s *senders) submit(j job) {
 	s.inFlight.Add(1)
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	if len(s.idle) == 0 {
 		// If it is this process that is behind, more goroutines would only slow it further. Giving
 		// way lets those that can run finish first, and costs nothing when they await the cluster.
@@ -58,34 +57,43 @@ func (s *senders) submit(j job) {
 		s.freed.Wait()
 	}
 	b := s.flows[j.flow()]
-	if len(b.waiting) == 0 && s.hasRoom(&b) {
-		s.start(&b, j)
-	} else {
-		b.waiting = append(b.waiting, j)
+	if len(b.waiting) == 0 && s.hasRoom(b) {
+		s.startAndUnlock(b, j)
+		return
 	}
-	s.advance(j.flow(), b)
+	b.waiting = append(b.waiting, j)
+	s.advanceAndUnlock(j.flow(), b)
 }
 
-func (s *senders) hasRoom(b *backlog) bool { return b.running < s.limit-s.running }
+func (s *senders) hasRoom(b backlog) bool { return b.running < s.limit-s.running }
 
-// advance starts what it may of a flow's waiting jobs, and stores its backlog. The caller holds s.mu. If the
+// advanceAndUnlock stores a flow's backlog, and starts what it may of its waiting jobs. If the
 // flow runs nothing there must be room for one, since only its own jobs and arrivals advance it again.
-func (s *senders) advance(f flow, b backlog) {
-	for ; len(b.waiting) > 0 && s.hasRoom(&b); b.waiting = b.waiting[1:] {
-		s.start(&b, b.waiting[0])
+func (s *senders) advanceAndUnlock(f flow, b backlog) {
+	for len(b.waiting) > 0 && s.hasRoom(b) {
+		s.startAndUnlock(backlog{b.running, b.waiting[1:]}, b.waiting[0])
+		s.mu.Lock()
+		b = s.flows[f]
 	}
-	if s.flows[f] = b; b.running == 0 {
+	if b.running == 0 {
 		delete(s.flows, f)
+	} else {
+		s.flows[f] = b
 	}
+	s.mu.Unlock()
 }
 
-func (s *senders) start(b *backlog, j job) {
+// startAndUnlock wakes the goroutine only once s.mu is free. That may take a system call, behind which every job that ends would queue.
+func (s *senders) startAndUnlock(b backlog, j job) {
 	b.running++
 	s.running++
+	s.flows[j.flow()] = b
 	var jobs chan job
 	if last := len(s.idle) - 1; last >= 0 {
 		jobs, s.idle = s.idle[last], s.idle[:last]
-	} else {
+	}
+	s.mu.Unlock()
+	if jobs == nil {
 		jobs = make(chan job, 1)
 		s.workers.Go(func() { s.serve(jobs) })
 	}
@@ -101,8 +109,7 @@ func (s *senders) serve(jobs chan job) {
 		b.running--
 		s.running--
 		s.idle = append(s.idle, jobs)
-		s.advance(j.flow(), b)
-		s.mu.Unlock()
+		s.advanceAndUnlock(j.flow(), b)
 		s.freed.Signal()
 	}
 }
