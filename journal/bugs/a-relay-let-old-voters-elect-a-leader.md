@@ -1,6 +1,6 @@
 # A relay let old voters elect a leader
 
-**Found by** a review of the new Raft, by a model that had not written it. Release 0.4 has the bug too. No cluster and no seed has shown it.
+**Found by** a review of the new Raft, by a model that had not written it. Release 0.4 has the bug too. No cluster and no seed of the simulation has shown it.
 
 ## How it showed
 
@@ -18,4 +18,4 @@ A commit index in the relay would have spared that, but 0.4 neither sends nor re
 
 ## Tests
 
-`TestARelayDoesNotLetAnOldMembershipElectALeader`. The comparison with etcd's library could not find it: the library does the same with such an append.
+`TestARelayDoesNotLetAnOldMembershipElectALeader`, and `TestGroupsAgreeInAStorm`, which finds such a log in half of its seeds without the fix. The comparison with etcd's library could not find it: the library does the same with such an append.
