@@ -22,6 +22,36 @@ Only a caller with the right to the keys may send an `Upkeep`, since a false one
 
 The rules read an account's counters once and write them once, however many posts there are. They reach the range through four methods (`account.Group`), on the batch evaluator's overlay. So lost keys, the pacing of long writes and the test against open transfers apply as they do to any batch.
 
+## What it gained
+
+Five nodes shared three cores of a busy machine, with 120 ranges, files in memory, and entries of 16 bytes. 1,024 callers sent single calls, or 8 sent batches. The figures are µs of CPU for each operation, in three alternating runs.
+
+| | 0.4: nodes | Now | Target | 0.4: caller | Now |
+|---|---|---|---|---|---|
+| A post | 126, 131, 136 | 96, 93, 96 | 80 | 39 to 44 | 24 to 26 |
+| In batches of 500 | 65, 62, 65 | 39, 37, 41 | 25 | 15 | 2 |
+| A balance | 11.9, 11.6, 12.8 | 13.1, 12.0, 12.7 | | 14 to 16 | 13 to 15 |
+| A transfer, in other runs | 1,029 | 1,091, 1,108 | 200 | 112 | 106, 113 |
+
+The later build also had the new Raft. With this change alone, single runs gave 134 and 94 µs for a post, 66 and 38 in batches, and 13.7 and 13.2 for a balance.
+`day` at 12,000 requests a second showed no change in CPU, which is mostly fixed cost at that rate. The median list took 1.7 ms in both.
+
+**Both targets for posts were missed, and the ledger is no longer the cause.** This is where the nodes' CPU goes now.
+
+| Share | Single posts | Batches |
+|---|---|---|
+| The ledger's rules, with their lookups | 7% | 14% |
+| Storing the effects on five replicas | 32% | 40% |
+| Flushing Pebble's buffer | 16% | 18% |
+| The loop | 20% | 5% |
+
+A post still writes three keys on each replica, and a post in a batch two. Followers that stored one record for a whole batch would be the next step.
+
+Locking each written key's row in the row cache took 5 to 10%, which looked like cache misses. Prefetching 16 rows at a time moved the wait into the prefetch, probably because it is for the TLB.
+Posts took 88, 97 and 98 µs, and 34, 38 and 38 in batches, which is within the noise. It was dropped.
+
+Archiving costs what it did, and so is now two thirds of a post's cost.
+
 ## A retry is not a repeat
 
 The request ID did a second job, which we had overlooked. A retry got the first answer back, with `Repeat` unset. Without it, every post whose answer is lost in a failover would say that an earlier call had made it, and a program that sends a receipt unless `Repeat` is set would send none.
@@ -83,7 +113,7 @@ The service's transfers also stay on the node that was called. A call that has b
 The first plan was to send such a holder's calls to its gRPC service. That service lacks several of the package's calls, fails over only by hedging, and cannot tell a retry from a repeat.
 So until the upgrade is final, every caller sends 0.4's batches, and a client asks every 10 s whether that has changed. A post's rule therefore exists twice for one release. `attempt.batch`, `firstAnswer` and most of `postall.go` can go once a rolling upgrade from 0.4 is no longer offered.
 
-`FuzzTheHolderAnswersAndStoresAsTheGeneralBatchDoes` makes the same 60 random calls both ways, and compares each answer and all the account's keys after each. In half of the runs every write arrives twice. It allows for these differences:
+`FuzzTheHolderAnswersAndStoresAsTheGeneralBatchDoes` makes the same 60 random calls both ways, and compares each answer and all the account's keys after each. In half of the runs every write arrives twice. About 5,000 runs found no difference but those below. A floor that was off by one, and a retry that was answered as a repeat, each failed over a fifth of the first 60.
 
 - The general batch counts a post's bytes twice if it has to look for expired holds, and `PostAll` counted the bytes of repeats.
 - The head's version rises once for each request, and no longer four times for each post.
