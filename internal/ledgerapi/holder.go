@@ -145,10 +145,11 @@ type call struct {
 	epoch     uint64
 	proof     *api.EpochSpan
 	wantsSpan bool
+	after     int64
 
 	mu sync.Mutex
-	// after is the highest timestamp that the caller or the call has seen.
-	after int64
+	// latest is the highest timestamp that a range has given the call. Unlike after, which nothing has checked, it can be passed on.
+	latest int64
 	// source has what the responses from the account's range have said of that.
 	source api.Response
 	// behind is the refusal of a replica that is in a lower recovery epoch than the caller, which can prove its own.
@@ -170,7 +171,7 @@ func (h *Holder) do(ctx context.Context, req *api.Request) (*api.Response, error
 	}
 	c.mu.Lock()
 	if req.Caller = c.caller; shape.Writes {
-		req.After = c.after
+		req.After = max(c.after, c.latest)
 	}
 	c.mu.Unlock()
 	var resp *api.Response
@@ -228,7 +229,7 @@ func (c *call) nextID(digest [sha256.Size]byte) *api.RequestID {
 func (c *call) note(resp *api.Response, own bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.after = max(c.after, resp.Timestamp)
+	c.latest = max(c.latest, resp.Timestamp)
 	if own && resp.Error.GetCode() == api.Code_CODE_OLDER_EPOCH {
 		c.behind = resp.Error
 	}
@@ -249,7 +250,7 @@ func (c *call) respond(result *api.OpResult, failure *api.Error) *api.Response {
 		failure = c.behind
 	}
 	resp := &api.Response{
-		Error: failure, Timestamp: c.after, Revision: s.Revision,
+		Error: failure, Timestamp: c.latest, Revision: s.Revision,
 		RangeId: s.RangeId, NodeId: s.NodeId, LeaseSequence: s.LeaseSequence, RecoveryEpoch: s.RecoveryEpoch,
 	}
 	if c.wantsSpan || s.EpochSpan.GetEpoch() > c.epoch {

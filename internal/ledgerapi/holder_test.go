@@ -66,3 +66,15 @@ func TestACallerIsToldWhetherToTryAnotherNode(t *testing.T) {
 		}
 	}
 }
+
+// A router has every later write follow the timestamps of its responses, so one that no range gave would stop them all.
+func TestACallIsAnsweredOnlyWithTimestampsThatRangesGave(t *testing.T) {
+	for _, given := range []int64{0, 5, 9} {
+		got := transferAt(1, func(*api.Request) *api.Response {
+			return &api.Response{Error: &api.Error{Code: api.Code_CODE_UNAVAILABLE}, Timestamp: given}
+		})
+		if got.Timestamp != given {
+			t.Errorf("a range gave the timestamp %d, and the caller got %d", given, got.Timestamp)
+		}
+	}
+}
