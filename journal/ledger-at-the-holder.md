@@ -77,7 +77,7 @@ The gap that is left: a small account is archived by hand, or restored, between 
 ## Failing over in the middle of a transfer
 
 In 0.4 the caller's retry carried the same transaction and ID, so any node finished it at once. A node that built a new transaction for a retried call would wait up to 450 ms for the old one's locks.
-So a node builds it only from the call: the time and the writer come from the request's ID, and the transaction's ID is a hash of that ID, the parts and a count.
+So a node builds it only from the call: the writer comes from the request's ID, the time is left to the store's clock, and the transaction's ID is a hash of that ID, the parts and a count.
 
 That was not enough. The next holder knew nothing of the accounts and read them first, which cost a round trip to the far leg: the worst wait was 580 ms against 480. Replies now give the caller each account's currency and whether it has had a hold, and calls bring that back as a hint.
 

@@ -134,7 +134,7 @@ func (s Server) whole(ctx context.Context, m Merchant, whole *api.LedgerCall, id
 	return err
 }
 
-// transfer builds its transactions from the request's own time and writer. Every copy of the call, at any node,
+// transfer builds its transactions from the request's own writer, and from no clock. Every copy of the call, at any node,
 // then builds the same ones from the same accounts, and so finishes what an earlier copy has left.
 func (s Server) transfer(ctx context.Context, call *api.TransferCall, id *api.RequestID, reply *api.LedgerReply) error {
 	t := Transfer{ID: string(call.Id), Data: call.Data, Legs: make([]Leg, len(call.Legs))}
@@ -144,7 +144,8 @@ func (s Server) transfer(ctx context.Context, call *api.TransferCall, id *api.Re
 			s.l.takeHint(m, leg.Hint)
 		}
 	}
-	by := caller{now: time.UnixMilli(id.GetUnixMilli()), writer: account.WriterOf(id)}
+	// The store's clock replaces now. The ID's time could have more digits than that overwrites.
+	by := caller{now: time.UnixMilli(0), writer: account.WriterOf(id)}
 	var receipts []Receipt
 	var err error
 	if len(call.Hold) > 0 {
