@@ -27,7 +27,7 @@ Package `rows` has flat columns of deadlines, stances, leaders and cohorts. [Arc
 An idle node renews 27 leases on a tick, from about as many cohorts. So there the verdict saves the gathering of facts, the second look and the followers' looks, and is seldom shared. It is shared when a peer changes or a streak begins, which concerns hundreds of leases at once.
 We did not put a cohort's renewals on one tick. Any write moves a range's renewal, so that would have helped only a cluster with no traffic.
 
-The rationing of fetches on nodes that are short of CPU, which was change G of [lateness-undoes-leases](bugs/lateness-undoes-leases.md), is deleted.
+The rationing of fetches on nodes that are short of CPU, which was change G of [lateness-undoes-leases](bugs/lateness-undoes-leases.md), is deleted. A minority's first round of fetches is now limited only by the reviews of a turn, which are 1,024.
 
 ## Results
 

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/memory"
@@ -21,6 +22,8 @@ const (
 	gcStep = 50
 	// gcReprieve is how long a failover may put the next collection off.
 	gcReprieve = 3 * time.Second
+	// gcShortageMemory outlasts the lulls in a shortage of CPU, each of which would otherwise start a collection.
+	gcShortageMemory = 15 * time.Second
 )
 
 // paceGC sizes the heap by the load until ctx ends. Each collection marks every
@@ -29,7 +32,11 @@ const (
 //
 // A failover's own garbage would nearly always start a collection while its callers wait. So
 // each token from failovers lends half of the headroom more, for a moment.
-func paceGC(ctx context.Context, headroom uint64, failovers <-chan struct{}) {
+//
+// On a node that has to wait for its cores, one collection can outlast the promises that its leases rest on.
+// So it gets at least half of the headroom for as long as it keeps setting shortOfCPU, which paceGC clears.
+// See journal/leases-on-full-cores.md.
+func paceGC(ctx context.Context, headroom uint64, failovers <-chan struct{}, shortOfCPU *atomic.Bool) {
 	limit, _ := memory.Limit()
 	headroom = min(headroom, uint64(limit/16))
 	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
@@ -39,6 +46,7 @@ func paceGC(ctx context.Context, headroom uint64, failovers <-chan struct{}) {
 	collected := make(chan struct{}, 1)
 	afterCollection(collected)
 	var reprieveEnds <-chan time.Time
+	var shortAt time.Time
 	for percent, tick := 100, time.Tick(gcSample); ; {
 		select {
 		case <-ctx.Done():
@@ -63,7 +71,10 @@ func paceGC(ctx context.Context, headroom uint64, failovers <-chan struct{}) {
 			allocated, lately = samples[0].Value.Uint64(), samples[0].Value.Uint64()-allocated
 		}
 		live := samples[1].Value.Uint64()
-		next := gcPercent(lately, live, headroom)
+		if shortOfCPU.Swap(false) {
+			shortAt = time.Now()
+		}
+		next := gcPercent(plannedFor(lately, headroom, time.Since(shortAt)), live, headroom)
 		if reprieveEnds != nil {
 			next += gcPercent(headroom, live, headroom/2)
 		}
@@ -77,6 +88,14 @@ func paceGC(ctx context.Context, headroom uint64, failovers <-chan struct{}) {
 // perSample scales what was allocated in the given time to gcSample.
 func perSample(allocated uint64, in time.Duration) uint64 {
 	return uint64(float64(allocated) * gcSample.Seconds() / max(in, time.Millisecond).Seconds())
+}
+
+// plannedFor returns the allocations of one gcSample to leave room for, on a node that was last short of CPU so long ago.
+func plannedFor(allocated, headroom uint64, sinceShortage time.Duration) uint64 {
+	if sinceShortage < gcShortageMemory {
+		return max(allocated, headroom/2/uint64(gcEvery/gcSample))
+	}
+	return allocated
 }
 
 // afterCollection sends one token when the next garbage collection has ended.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 
@@ -72,7 +73,8 @@ current, or after 'node confirm'.`,
 					default:
 					}
 				}
-				go paceGC(cmd.Context(), uint64(headroom), failovers)
+				cfg.Shortage = new(atomic.Bool)
+				go paceGC(cmd.Context(), uint64(headroom), failovers, cfg.Shortage)
 			}
 			go memory.UseHugePages(cmd.Context(), newBusyCheck())
 			if os.Getenv("GOMAXPROCS") == "" {

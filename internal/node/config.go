@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -66,6 +67,8 @@ type Config struct {
 
 	// Failover, if set, is told that the node may be about to take part in replacing a busy peer. It must not block.
 	Failover func()
+	// Shortage, if it is not nil, is set again and again while the node is short of CPU.
+	Shortage *atomic.Bool
 
 	// Limits say when ranges split, and when a silent node counts as dead.
 	Limits allocator.Limits

@@ -46,7 +46,7 @@ All of that work leads back to the first step. Two things filled the cores to be
 | D | A returned node holds its campaigns back for as long as its leaders' pings keep coming | `TestAReturnedNodeAwaitsPingsWhileTheyKeepComing` |
 | E | A starved node gives its peers the timeout of 750 ms, and promises as long | `TestAStarvedNodeGivesTheLongestTimeout` |
 | F | A node that is short of CPU halves its moves and catching up for each 8 ms of lag, four times at most until the lag is 250 ms | `TestWorkThatCanWaitGivesWayBeforeANodeIsStarved` |
-| G | It rations comparisons of logs in the same way. And a quorum that is only late does not make catching the others up urgent, which has no test of its own | `TestAMinorityThatIsShortOfCPUFetchesInTurn` |
+| G | It rations comparisons of logs in the same way. And a quorum that is only late does not make catching the others up urgent, which has no test of its own | The rationing and its test [went with cohorts](../cohorts.md) |
 | H | A starved leader of a user range waits a lease's length more before it steps down, unless it has a rival. A starved node keeps sending entries to a late peer whose disk makes progress | `TestAStarvedLeaderWaitsLongerUnlessItHasARival`, `TestAStarvedNodeKeepsSendingToAPeerThatIsOnlyLate` |
 | I | A starved follower waits as much longer for the renewals of a leader that it hears | `TestAStarvedFollowerWaitsLongerForALeaderThatItHears` |
 | J | A turn looks at no more than 1,024 user ranges, or as many for each tick since the last turn. System ranges have an agenda of their own | `TestATurnLooksAtOnlySomeOfManyReplicas` |

@@ -3,6 +3,7 @@ package loop
 import (
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -86,6 +87,8 @@ type Config struct {
 	Synced func(ranges.LogPosition)
 	// Failover, if set, is told that a peer which serves requests may be about to be replaced. It must not block.
 	Failover func()
+	// Shortage, if it is not nil, is set on each tick in which the node is short of CPU. Its owner clears it.
+	Shortage *atomic.Bool
 	// Failed, if set, is told why Run is about to end, which a failed disk can put off for ever.
 	Failed func(error)
 }
