@@ -76,7 +76,7 @@ func TestAgainstModel(t *testing.T) {
 			"step write": m.stepWrite, "sync": m.sync, "sync again": m.sync,
 			"release": m.release, "truncate": m.truncate, "truncate again": m.truncate,
 			"load": m.stepLoad, "change": m.change, "crash": m.crash,
-			"sweep": m.sweep, "sweep again": m.sweep,
+			"sweep": m.sweep, "sweep again": m.sweep, "age": m.age,
 		}
 		// One round is too short to truncate what an earlier truncation wrote.
 		for range 4 {
@@ -186,6 +186,15 @@ func (m *machine) stepWrite(t *rapid.T) {
 func (m *machine) sync(t *rapid.T) {
 	for m.stepWrite(t); m.write != nil; {
 		m.stepWrite(t)
+	}
+}
+
+// age takes up to all three steps towards expiry, since few runs would take them one by one between two crashes.
+func (m *machine) age(t *rapid.T) {
+	for range rapid.IntRange(1, 3).Draw(t, "steps") {
+		m.log.Age()
+		m.sync(t)
+		m.sweep(t)
 	}
 }
 
