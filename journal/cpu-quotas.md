@@ -21,7 +21,7 @@ Six nodes served 2,500 requests a second, and one was given a quota of 40% of wh
 
 ## What is left
 
-In the second run the node kept 15 of its 16 leases. It never states less than `health.LeastCapacity`, which was twice its load. That floor assumes that the system would take time from other processes, which is false under a quota, so it should not apply there.
+In the second run the node kept 15 of its 16 leases. It stated `health.LeastCapacity`, which was twice its load. [That floor has since gone](bugs/a-quota-left-a-false-capacity.md) for such a node, and the runs should be repeated.
 The leases also take 15 to 20 s to leave.
 
 ## Two other mismatches

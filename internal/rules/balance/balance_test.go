@@ -128,6 +128,8 @@ func TestCapacity(t *testing.T) {
 		{"nothing is spare", Usage{Served: 6000, Followed: 4000, Used: 2}, 6000},
 		{"an idle node", Usage{Served: 1, Used: 0.1, Spare: 1}, 20_001},
 		{"an idle node on a busy machine", Usage{Served: 1, Used: 0.1}, health.LeastCapacity},
+		{"a node that uses up its quota", Usage{Served: 1200, Used: 0.4, Quota: 0.4}, 1200},
+		{"an idle node whose quota others use up", Usage{Served: 1, Used: 0.1, Quota: 4}, health.LeastCapacity},
 	} {
 		var g Gauge
 		if g.Add(c.usage, Every); math.Abs(float64(g.Capacity()-c.want)) > 1 {

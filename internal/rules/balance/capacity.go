@@ -33,6 +33,8 @@ type Usage struct {
 	Used, Spare float64
 	// Cores is how many it would have had if nothing else had taken any.
 	Cores float64
+	// Quota is the most cores that its control group may use, or zero if there is no such limit.
+	Quota float64
 }
 
 // Gauge estimates a node's capacity from its Usage. The zero value knows of none.
@@ -41,6 +43,8 @@ type Gauge struct {
 	served, followed, busy float64
 	// deprived means that in the last interval it was busy, and was denied much of its CPU.
 	deprived bool
+	// capped means that it then used most of a quota by itself, so that no other process had time to give up.
+	capped bool
 }
 
 // Add takes the usage in the time that has elapsed since the last.
@@ -51,15 +55,16 @@ func (g *Gauge) Add(u Usage, elapsed time.Duration) {
 	working := max(u.Used-overhead, u.Used/2)
 	busy := working / (working + u.Spare)
 	deprived := busy > keeper.Busy && u.Used+u.Spare < leastGranted*u.Cores
+	capped := u.Quota > 0 && u.Used > leastGranted*u.Quota
 	if g.busy == 0 {
-		*g = Gauge{u.Served, u.Followed, busy, deprived}
+		*g = Gauge{u.Served, u.Followed, busy, deprived, capped}
 		return
 	}
 	memory := shortMemory
 	if work := g.served + g.followed; math.Abs(u.Served+u.Followed-work) < steady*work {
 		memory = longMemory
 	}
-	*g = Gauge{smooth(g.served, u.Served, elapsed, memory), smooth(g.followed, u.Followed, elapsed, memory), smooth(g.busy, busy, elapsed, memory), deprived}
+	*g = Gauge{smooth(g.served, u.Served, elapsed, memory), smooth(g.followed, u.Followed, elapsed, memory), smooth(g.busy, busy, elapsed, memory), deprived, capped}
 }
 
 // Capacity returns the load at which the node would have no CPU to spare, or zero if that is not known.
@@ -70,5 +75,8 @@ func (g *Gauge) Capacity() int {
 		return 0
 	}
 	room := max(g.served+g.followed, leastWork) * (1 - g.busy) / g.busy
+	if g.capped {
+		return max(int(g.served+room), 1)
+	}
 	return max(int(g.served+room), health.LeastCapacity)
 }

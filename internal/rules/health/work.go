@@ -23,9 +23,10 @@ type Forecast struct {
 
 // LeastCapacity is what a node expects to serve even if other processes leave no core idle, since the
 // system would take time from them. It keeps a quiet cluster on a busy machine to its policies.
+// A node that uses up a CPU quota by itself may state less.
 const LeastCapacity = 2500
 
-// Starved reports whether the node has measured no room, so that its capacity is only assumed.
+// Starved reports whether the node has measured next to no room.
 func (w Work) Starved() bool { return w.Capacity <= LeastCapacity }
 
 // Utilization returns the share of the node's capacity that it would use with so much more load.

@@ -74,7 +74,7 @@ func (s *Set) gaugeCapacity() {
 	elapsed := now.at.Sub(last.at)
 	u := balance.Usage{Served: float64(now.served-last.served) / elapsed.Seconds(), Followed: float64(now.followed-last.followed) / elapsed.Seconds()}
 	u.Used, u.Spare = now.cpu.Since(last.cpu, elapsed)
-	u.Cores = float64(now.cpu.Threads)
+	u.Cores, u.Quota = float64(now.cpu.Threads), now.cpu.Quota.Cores
 	s.Peers.Planner.Add(u, elapsed)
 }
 
