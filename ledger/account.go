@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
-	"strings"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
@@ -51,12 +50,11 @@ func (a Account) Available() int64 { return a.Balance - a.Held }
 
 // ParseMerchant reads the name of an account, such as east/42.
 func ParseMerchant(name string) (Merchant, error) {
-	slash := strings.LastIndexByte(name, '/')
-	number, err := strconv.ParseUint(name[slash+1:], 10, 32)
-	if slash < 0 || err != nil {
+	region, number, ok := account.SplitName(name)
+	if !ok {
 		return Merchant{}, fmt.Errorf("%w: %.100q is not an account: write a region and a number, such as east/42", ErrInvalid, name)
 	}
-	m := Merchant{Region: name[:slash], Number: uint32(number)}
+	m := Merchant{Region: region, Number: number}
 	return m, m.check()
 }
 

@@ -46,7 +46,7 @@ func TestNoPackageImportsAHigherLayer(t *testing.T) {
 
 // storeParts has the store's packages, from the lowest. Package store itself is above them all.
 var storeParts = []string{
-	"raft", "consensus", "heartbeat", "stats", "loop", "peer", "participant", "serve", "apply", "replicas",
+	"raft", "rows", "consensus", "heartbeat", "stats", "loop", "peer", "participant", "serve", "apply", "replicas",
 	"changes", "cuts", "lifecycle", "repair", "checkpoint", "rebuild", "monitor", "store",
 }
 

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/textfile"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
-	"tallybrook.example/leasekeeper/ledger"
 )
 
 // LayoutExample shows each kind of line that ParseLayout reads.
@@ -145,9 +145,9 @@ func fields(line string) ([]string, error) {
 			return nil, fmt.Errorf(`%.60q has punctuation around it: remove that, or put the word in " or ' if it is meant`, w.Raw)
 		}
 		if i == 1 && w.Quote == 0 && texts[0] == "place" {
-			if m, err := ledger.ParseMerchant(w.Raw); err == nil {
+			if prefix, ok := account.PrefixOf(w.Raw); ok {
 				return nil, fmt.Errorf(`%.60q looks like an account's name, which is not a key: write %.60q for the account, or put the word in " or ' if it is meant`,
-					w.Raw, strings.TrimSuffix(m.String(), "}"))
+					w.Raw, prefix)
 			}
 		}
 	}
