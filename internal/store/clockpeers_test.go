@@ -57,7 +57,7 @@ func TestStampSparesAReadTheClockPeer(t *testing.T) {
 }
 
 func TestACallerThatIsFarAheadWaitsForAMajority(t *testing.T) {
-	for ahead, waits := range map[time.Duration]bool{250 * time.Millisecond: false, 251 * time.Millisecond: true, time.Hour: true} {
+	for ahead, waits := range map[time.Duration]bool{100 * time.Millisecond: false, 101 * time.Millisecond: true, time.Hour: true} {
 		c, holder := newCluster(t, voters(3)...)
 		c.advance(time.Second)
 		var answer *api.Response
