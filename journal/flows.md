@@ -17,3 +17,5 @@ node and the hot one's own balances waited behind its posts. With 100,000 calls 
 ## What it gained
 
 `BenchmarkSweepOfABacklog` times a second's sweeps with 100,000 calls waiting. In three alternating runs they took 202, 219 and 239 ms before, and 36, 42 and 37 ms after. That is not yet nothing.
+
+The prototype's turns cut other merchants' p99 from between 2.4 and 4.2 s to about 0.8. That was not measured again: in the one attempt, 20,000 requests a second for one merchant built no backlog even on 0.4.

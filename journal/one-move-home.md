@@ -23,3 +23,15 @@ The prototype, with 3,000 leases away, made 3,009 and 3,000 moves where 0.4 made
 0.73 and 0.46, and 1.78 and 0.74 s against 0.82 and 1.02 beside a slow node. A slow holder makes those.
 
 Old entries still share a peer's outbox with appends, and a holder may still choose a peer that is owed some for its quorum.
+
+## What it gained
+
+Nine nodes on three cores had 6,000 ranges and 6,000 requests a second, and east was cut off for 12 s. There were two alternating pairs of runs. The new build also has the new Raft and cohorts, so the waits are not this change's alone.
+
+| | 0.4 | Now |
+|---|---|---|
+| Moves for 2,000 leases | 2,079 and 2,114 | 2,052 and 2,037 |
+| The worst wait on the return, in ms | 500 and 530 | 310 and 252 |
+| MB a second that survivors sent in the 15 s after it | 6.65 and 6.88 | 6.30 and 6.36 |
+
+At this size there was little to save. No test yet shows that a move makes nobody fetch.

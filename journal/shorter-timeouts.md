@@ -42,7 +42,49 @@ The simulation has regions 60 ms apart. Each cell is the range of a write's wors
 
 1. **The heir stood before the relays came.** Followers reported a suspect at half of the timeout, and relayed its last entries at 53%. At 250 ms the heir still
    had 60 ms to wait. At 100 ms the report is what it waits for, so it stood with a short log, and the second candidate served at 590 ms. A busy peer is now reported at
-   two thirds of its timeout, and the loop wakes to relay. That costs about 12 ms in the median at this distance.
+   60% of its timeout, and the loop wakes to relay. The last column is from a report at two thirds, which kept the heir waiting for 15 to 22 ms on real nodes.
 2. **A voter with no traffic heard only the holder.** When the holder died it took itself for deaf, used the timeout of 250 ms, and ignored the heir's pre-vote. A busy node's
    peers now exchange heartbeats with each other too.
 3. **A new link looked like the end of deafness**, which gives every peer 750 ms for a moment. A dead holder became healthy again. Only a peer that was heard before now counts.
+
+## What it gained
+
+These are worst waits in ms, from `test/bench/failover --parts loaded`. No request failed and no answer was wrong in either table.
+
+**By itself.** One build ran with and without short timeouts, alternately three times, with two trials of each fault. Nine nodes and the client shared four busy cores, with 1,800 ranges and 16,000 requests a second.
+
+| Fault | Without | With |
+|---|---|---|
+| Kill | 372, 389, 423, 434, 378, 399 | 243, 248, 294, 297, 247, 233 |
+| Pause | 423, 363, 484, 354, 390, 420 | 258, 233, 377, 213, 308, 249 |
+| Stalled disk | 377, 356, 490, 384, 376, 359 | 276, 209, 281, 214, 252, 243 |
+| A region killed | 635, 473, 606, 465, 499, 462 | 376, 367, 327, 335, 350, 333 |
+
+The servers used 137, 132 and 137 µs a request without, and 133, 129 and 145 with, at 18,000 a second. That shows no cost, but the noise is as large as the budget of 5%.
+
+**Against 0.4**, on 32 cores with 12,000 ranges and 40,000 a second, in three alternating runs. The second build also has the new Raft and cohorts. Its host withheld CPU in its first two runs, and in 0.4's second.
+
+| Fault | 0.4 | 0a5fd6b6 | Target |
+|---|---|---|---|
+| Kill | 397, 450, 434 | 326, 296, 316 | 230, **missed** |
+| Pause | 505, 515, 460 | 308, 245, 305 | 230, **missed** |
+| Stalled disk | 462, 439, 416 | 275, 249, 228 | 230, **missed** twice |
+| A region killed | 689, 695, 614 | 368, 384, 351 | 350, **missed** |
+
+An earlier build, with the old Raft, ran three times while the host withheld 2 to 8 cores. A node cost it 283 to 425 ms, and a region 431, 609 and 1,689. In that last run the region's return stalled for 17 s and 68,621 requests failed.
+0.4 was not run beside it, so nothing shows whether it would have done better.
+
+## What stands in the way
+
+The heirs' logs break each takeover down. The slowest of a node's 1,333 ranges went like this, and no range in these runs needed a second campaign.
+
+| Phase | Took, in ms | With no other range |
+|---|---|---|
+| Detection | 91 to 111 | 100 |
+| Its turn to campaign | 0 to 31, and once 134 | 0 |
+| The election | 47 to 68 | 30 |
+| The commit | 42 to 77 | 30 |
+| Applying | 5 to 17 | 1 |
+
+So the timeout is as designed, and **the miss is the storm**: two heirs each take about 670 ranges at once, which adds 60 to 120 ms. The long turns are about one `stagger`, so a second in line
+took the range. The likely reason is a first in line that had only just returned from the trial before, but that was not traced. Next come cheaper takeovers, and then fenced commits, which take the promise and the first commit off the path.
