@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"path"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -86,10 +87,23 @@ func (d *Dir) keepOldFiles() error {
 	if err := d.fs.RemoveAll(unfinished); err != nil {
 		return err
 	}
-	if err := d.copyInto(unfinished, d.path, []string{string(identityFile), string(spareFile), string(CacheFile), logName, stateName}); err != nil {
+	err := d.copyInto(unfinished, d.path, []string{string(identityFile), string(spareFile), string(CacheFile), logName, stateName})
+	if err == nil {
+		err = d.checkReserve()
+	}
+	if err != nil {
 		return errors.Join(err, d.fs.RemoveAll(unfinished))
 	}
 	return errors.Join(d.fs.Rename(unfinished, kept), disk.SyncDir(d.fs, d.path))
+}
+
+// checkReserve returns an error if the disk lacks the room that a node needs in order to start and take writes.
+func (d *Dir) checkReserve() error {
+	usage, err := d.fs.GetDiskUsage(d.path)
+	if reserve := disk.Reserve(usage.TotalBytes); err == nil && usage.AvailBytes < reserve {
+		return fmt.Errorf("they would leave %d MiB free, and the node needs %d MiB: %w", usage.AvailBytes>>20, reserve>>20, syscall.ENOSPC)
+	}
+	return nil
 }
 
 // copyInto durably copies those of the named files and folders that exist. Tables never change, so they are only linked.

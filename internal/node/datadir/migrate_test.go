@@ -2,6 +2,9 @@ package datadir
 
 import (
 	"errors"
+	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,5 +51,38 @@ func TestAMigrationThatLosesPowerAtAnyStepKeepsTheOldFilesAndCanBeRepeated(t *te
 		if errors.Join(err, tableErr) != nil || old.Stage.Active != version.V3 || string(table) != "table" || !TrustedDisks(crashed, "/d/"+KeptName+"/log") {
 			t.Fatalf("after step %d the kept directory is %+v with the table %q: %v", step, old, table, errors.Join(err, tableErr))
 		}
+	}
+}
+
+// smallDisk has room for the old files, and then the given number of bytes.
+type smallDisk struct {
+	vfs.FS
+	left uint64
+}
+
+const smallDiskBytes = 100 << 30
+
+func (d smallDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: d.left, TotalBytes: smallDiskBytes}, nil
+}
+
+// A node that had only just enough room for the old files could not write its state, and so could never start.
+func TestTheOldFilesOfAMigrationLeaveTheDiskItsReserve(t *testing.T) {
+	mem, reserve := trustedThird(t), disk.Reserve(smallDiskBytes)
+	opts := Options{FS: smallDisk{mem, reserve - 1}, Path: "/d", Region: "east", Migrate: true}
+	if _, err := Open(opts); !errors.Is(err, syscall.ENOSPC) || !strings.Contains(err.Error(), "create that folder") {
+		t.Fatalf("the migration gave %v", err)
+	}
+	names, err := mem.List("/d")
+	if err != nil || CheckRolling(mem, "/d") == nil || slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, KeptName) }) {
+		t.Fatalf("the refusal left %v: %v", names, err)
+	}
+
+	roomy := opts
+	roomy.FS = smallDisk{mem.CrashClone(vfs.CrashCloneCfg{}), reserve}
+	must(t, disk.MakeDir(mem, "/d/"+KeptName))
+	for _, opts := range []Options{roomy, opts} {
+		visit(t, opts)
+		must(t, CheckRolling(opts.FS, "/d"))
 	}
 }
