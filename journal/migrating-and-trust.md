@@ -45,6 +45,18 @@ The deletion took out about 2,400 lines of product and 2,400 of tests, net, and 
   Such a fork now takes a machine that is restored with its memory. The guarantees assume that away, and 0.4 with its defaults had no lineage for it either.
 - Programs built with 0.1 to 0.3 are unsupported, but mostly not refused, since 0.3's client cannot be told from 0.4's. Clients name their release from 0.5 on.
 
+## What a review tried
+
+| Trial | Result |
+|---|---|
+| The three deleted forks, made by a wrong confirmation: repeated splits, a removal, and a hidden commit | The epoch fences the witness, which saves its writes and raises the alarm. `TestAWrongConfirmationLosesNoWriteUnreportedHoweverTheHistoriesMeet` has 16 combinations |
+| The old test of a forked cluster, with the memory restored too and default settings | It fails three times in three, as it does on 0.4. Of 30 ranges, 7 on average lose a write with no saved copy, against 4 to 8 on 0.4. A migration with an unmet fork can be expected to do the same |
+| `--trust-disk` on a disk that was restored, and under TLS | The lost write is saved and reported. Three of five nodes serve after the minute |
+| A rolling upgrade of a 0.4 that once trusted its disks | It passes, with lineages left in its ranges |
+| `--migrate` on a disk of 600 MiB, with 100 KiB more free than its log of 59 MiB | The copy succeeded, and then no start could write. A migration now gives its copy up, and says so, if that leaves less than the reserve |
+| 0.4 on migrated directories | It serves them, later writes included. It finds no record of trust, so going back does not stand in for settling a fork first |
+| 0.4 on the five `before-migration/` folders, with `--moved --trust-disk` | It served a balance from before the migration. This was not tried with a fork, or with an earlier release |
+
 ## Kept, against the first plan
 
 - The refusal of the posts of 0.1's package `ledger`. It is 15 lines, and without it such a program can post twice after a recovery.

@@ -86,6 +86,25 @@ func TestStoredDirectoriesAreServed(t *testing.T) {
 	}
 }
 
+// An operator may move to new machines and migrate in one step. The confirmation starts an epoch, and a
+// slow node of format 1 that misses it saves its copies, so this says nothing about alarms.
+func TestConfirmedCopiesOfStoredDirectoriesAreMigratedAndServed(t *testing.T) {
+	t.Parallel()
+	dir := unzip(t, filepath.Join("testdata", "format-1.zip"))
+	want, err := os.ReadFile(filepath.Join(dir, "keys"))
+	must(t, err)
+	nodes := nodesIn(t, dir)
+	for _, n := range nodes {
+		n.cfg.Migrate, n.cfg.TrustDisk = true, true
+	}
+	startAll(nodes)
+	kv := dialAll(t, nodes)
+	if got := listing(t, kv); got != string(want) {
+		t.Errorf("the cluster has\n%s\nand had\n%s", got, want)
+	}
+	must(t, kv.Put(t.Context(), "a", nil))
+}
+
 func unzip(t *testing.T, path string) (dir string) {
 	archive, err := zip.OpenReader(path)
 	must(t, err)

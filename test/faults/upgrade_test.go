@@ -30,6 +30,7 @@ func TestUpgradeFromThePreviousRelease(t *testing.T) {
 		"crash while floors are raised":    crashWhileFloorsAreRaised,
 		"crash once the version is stored": crashOnceTheVersionIsStored,
 		"migrate trusted disks":            migrateTrustedDisks,
+		"roll after disks were trusted":    rollAfterDisksWereTrusted,
 		"nodes that miss finalizing":       missFinalizing,
 	} {
 		t.Run(name, func(t *testing.T) {
