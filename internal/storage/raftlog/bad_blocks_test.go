@@ -66,3 +66,27 @@ func TestABlockThatCannotBeReadIsDamageLikeAnyOther(t *testing.T) {
 		t.Errorf("the log opens without blocks %v", opened)
 	}
 }
+
+func TestABadBlockFailsOnlyTheLoadsThatNeedIt(t *testing.T) {
+	fs := &badDisk{FS: vfs.NewMem()}
+	l := open(t, fs, Options{})
+	// The three entries share a read, and only the middle one touches the bad block.
+	add(l.Group(one), 1, blockSize-2*sectorSize)
+	add(l.Group(two), 1, blockSize+2*sectorSize)
+	add(l.Group(one), 1, 10)
+	flush(t, l)
+	want, err := readAll(l.Group(one))
+	must(t, err)
+	l.Group(one).Release(2)
+	l.Group(two).Release(1)
+	fs.path, fs.block = l.files.segment(1), 1
+
+	sound, damaged := l.Group(one).StartLoad(1, 3, 1<<20), l.Group(two).StartLoad(1, 2, 1<<20)
+	must(t, RunLoads([]*Load{damaged, sound}))
+	if got, err := sound.Result(); err != nil || !reflect.DeepEqual(got, want) {
+		t.Errorf("the load beside the block gave %d entries, and %v", len(got), err)
+	}
+	if _, err := damaged.Result(); !errors.Is(err, ErrCorrupt) {
+		t.Errorf("the load inside it gave %v", err)
+	}
+}

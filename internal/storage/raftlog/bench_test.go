@@ -1,6 +1,8 @@
 package raftlog
 
 import (
+	"math"
+	"math/rand/v2"
 	"runtime"
 	"syscall"
 	"testing"
@@ -131,4 +133,47 @@ func BenchmarkOpen(b *testing.B) {
 	}
 	b.ReportMetric((heap()-before)/(40*benchGroups), "heap-B/entry")
 	runtime.KeepAlive(l)
+}
+
+// BenchmarkCatchUp reads back what a peer has missed of a fifth of the groups, from the page cache.
+func BenchmarkCatchUp(b *testing.B) {
+	for _, tc := range []struct {
+		name string
+		// Every group has each entries. hot more go to the first one, in runs of 25.
+		each, hot, bytes int
+	}{{"renewals", 4, 0, 30}, {"20 s of writes", 13, 0, 600}, {"3 min of writes", 120, 0, 600}, {"one hot group", 1, 100_000, 600}} {
+		d, data := newDriver(b, b.TempDir()), make([]byte, tc.bytes)
+		for range tc.each * benchGroups / 75 {
+			d.write(b, 75, data)
+		}
+		for g := d.groups[0]; g.Last() < uint64(tc.hot); d.write(b, 50, data) {
+			for range 25 {
+				g.Append(HardState{Term: 1}, []Entry{{Index: g.Last() + 1, Term: 1, Data: data}})
+			}
+		}
+		others := d.groups[1:] // Ranges are not caught up in the order of their writes.
+		rand.New(rand.NewPCG(1, 0)).Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+		for name, batchBytes := range map[string]int{"in batches": 320 << 10, "all at once": math.MaxInt} {
+			b.Run(tc.name+"/"+name, func(b *testing.B) {
+				entries := 0
+				for b.Loop() {
+					var batch []*Load
+					bytes := 0
+					for i := 0; i < benchGroups; i += 5 {
+						for g, next := d.groups[i], uint64(1); next <= g.released(); {
+							ld := g.StartLoad(next, math.MaxUint64, 256<<10)
+							batch, bytes, entries, next = append(batch, ld), bytes+4<<10+ld.Bytes(), entries+len(ld.entries), ld.Last()+1
+							if bytes >= batchBytes {
+								must(b, RunLoads(batch))
+								batch, bytes = nil, 0
+							}
+						}
+					}
+					must(b, RunLoads(batch))
+				}
+				b.ReportMetric(0, "ns/op")
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(entries), "ns/entry")
+			})
+		}
+	}
 }

@@ -327,7 +327,7 @@ func TestALoadFromASegmentThatIsInUseAgainIsNotDamage(t *testing.T) {
 	fill(t, l, 2, 1, 300)
 	r, s := reader{directory: l.files.directory}, *l.Group(one).slot(1)
 	defer r.close()
-	must(t, r.read(s, make([]byte, 300)))
+	must(t, r.open(s.segment))
 	fillAndTruncate(t, l, 4+2*minSpares)
 	if err := r.read(s, make([]byte, 300)); !errors.Is(err, os.ErrNotExist) {
 		t.Fatalf("got %v", err)

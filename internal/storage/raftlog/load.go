@@ -3,11 +3,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Load reads released entries back from the disk.
@@ -16,6 +12,7 @@ type Load struct {
 	entries   []Entry // all but Data
 	slots     []slot
 	bytes     int
+	failure   error
 	// missing is the place in slots of the entry whose segment Run did not find.
 	missing int
 }
@@ -27,15 +24,15 @@ func (g *Group) StartLoad(lo, hi uint64, maxBytes int) *Load {
 	if lo <= g.base.Index || lo > g.released() || hi <= lo {
 		panic(fmt.Sprintf("raftlog: %+v: load of [%d, %d), but (%d, %d] is released", g.key, lo, hi, g.base.Index, g.released()))
 	}
-	ld := &Load{directory: g.log.files.directory}
-	for index := lo; index < hi && index <= g.released(); index++ {
-		s := *g.slot(index)
-		if index > lo && ld.bytes+s.shape.size() > maxBytes {
-			break
-		}
-		ld.bytes += s.shape.size()
-		ld.slots = append(ld.slots, s)
-		ld.entries = append(ld.entries, Entry{Index: index, Term: g.term(index), Conf: s.shape.conf()})
+	bytes, end := g.slot(lo).shape.size(), lo+1
+	for ; end < hi && end <= g.released() && bytes+g.slot(end).shape.size() <= maxBytes; end++ {
+		bytes += g.slot(end).shape.size()
+	}
+	ld := &Load{directory: g.log.files.directory, entries: make([]Entry, end-lo), slots: make([]slot, end-lo), bytes: bytes}
+	for i := range ld.slots {
+		index := lo + uint64(i)
+		ld.slots[i] = *g.slot(index)
+		ld.entries[i] = Entry{Index: index, Term: g.term(index), Conf: ld.slots[i].shape.conf()}
 	}
 	return ld
 }
@@ -46,35 +43,58 @@ func (ld *Load) Bytes() int { return ld.bytes }
 // Last returns the index of the last entry.
 func (ld *Load) Last() uint64 { return ld.entries[len(ld.entries)-1].Index }
 
-// Run returns the entries as they were at StartLoad. The error may be ErrTruncated
-// or ErrCorrupt.
+// Run is RunLoads for one load, followed by Result.
 func (ld *Load) Run() ([]Entry, error) {
-	var l Loader
-	defer l.Close()
-	return l.Run(ld)
+	if err := RunLoads([]*Load{ld}); err != nil {
+		return nil, err
+	}
+	return ld.Result()
 }
 
-// Loader runs several loads of one log, and keeps its segments open between them. A group's
-// entries are spread over the segments, so opening one costs more than all that a load reads from it.
-type Loader struct{ reader reader }
-
-// Close closes the segments.
-func (l *Loader) Close() { l.reader.close() }
-
-// Run is Load.Run.
-func (l *Loader) Run(ld *Load) ([]Entry, error) {
-	r := &l.reader
-	r.directory = ld.directory
-	buf := make([]byte, ld.bytes)
-	for i, s := range ld.slots {
-		size := s.shape.size()
-		if err := r.read(s, buf[:size]); errors.Is(err, os.ErrNotExist) {
-			ld.missing = i
-			return nil, ErrTruncated
-		} else if err != nil {
-			return nil, err
+// RunLoads reads the entries of several loads of one log in one pass. A group's entries are spread over
+// the segments, so opening one costs more than all that a load reads from it. It returns no error that Result does.
+func RunLoads(loads []*Load) error {
+	if len(loads) == 0 {
+		return nil
+	}
+	count := 0
+	for _, ld := range loads {
+		count += len(ld.slots)
+	}
+	pieces := make([]piece, 0, count)
+	for _, ld := range loads {
+		buf := make([]byte, ld.bytes)
+		for i, s := range ld.slots {
+			size := s.shape.size()
+			ld.entries[i].Data, buf = buf[:size:size], buf[size:]
+			pieces = append(pieces, piece{s, ld.entries[i].Data, ld, i})
 		}
-		ld.entries[i].Data, buf = buf[:size:size], buf[size:]
+	}
+	return loads[0].directory.readPieces(pieces, func(p *piece, err error) error {
+		gone := errors.Is(err, os.ErrNotExist)
+		if !gone && !errors.Is(err, ErrCorrupt) {
+			return err
+		}
+		p.load.fail(p.place, gone, err)
+		return nil
+	})
+}
+
+// fail keeps the load's first failure.
+func (ld *Load) fail(place int, gone bool, err error) {
+	switch {
+	case ld.failure != nil:
+	case gone:
+		ld.failure, ld.missing = ErrTruncated, place
+	default:
+		ld.failure = err
+	}
+}
+
+// Result follows RunLoads, and returns the entries as they were at StartLoad. The error may be ErrTruncated or ErrCorrupt.
+func (ld *Load) Result() ([]Entry, error) {
+	if ld.failure != nil {
+		return nil, ld.failure
 	}
 	return ld.entries, nil
 }
@@ -87,78 +107,4 @@ func (g *Group) Lost(ld *Load) error {
 		return nil
 	}
 	return fmt.Errorf("%s: %w: the file is missing", ld.directory.segment(s.segment), ErrCorrupt)
-}
-
-// reader fetches entries' Data, and keeps some of the segments that it has used open.
-type reader struct {
-	directory
-	// open has each segment at its ID modulo the length.
-	open [16]openSegment
-	// file is the one that is being read.
-	file vfs.File
-	buf  sectors
-}
-
-type openSegment struct {
-	id   segmentID
-	file vfs.File
-}
-
-func (o *openSegment) close() {
-	if o.file != nil {
-		_ = o.file.Close() // Nothing was written, so nothing can be lost.
-		*o = openSegment{}
-	}
-}
-
-func (r *reader) read(s slot, data []byte) error {
-	open := &r.open[s.segment%segmentID(len(r.open))]
-	if open.id != s.segment {
-		open.close()
-		file, err := r.fs.Open(r.segment(s.segment))
-		if err != nil {
-			return asDamage(err)
-		}
-		*open = openSegment{s.segment, file}
-	}
-	r.file = open.file
-	whole, err := r.fetch(s.address, data)
-	if err != nil || whole && checksum(data) == s.sum {
-		return err
-	}
-	// A segment that was dropped while it was open here may be in use again.
-	if _, err := r.fs.Stat(r.segment(s.segment)); err != nil {
-		return err
-	}
-	return fmt.Errorf("%s: %w: the entry at address %d is damaged", r.segment(s.segment), ErrCorrupt, s.offset)
-}
-
-// fetch fills data from the open segment, and reports false if the file ends too soon.
-func (r *reader) fetch(at address, data []byte) (whole bool, err error) {
-	if at.segment <= r.framedThrough {
-		return r.readAt(data, int64(at.offset))
-	}
-	first, skip := int64(at.offset/payloadSize), int(at.offset%payloadSize)
-	size := sectorsFor(skip+len(data)) * sectorSize
-	r.buf = slices.Grow(r.buf[:0], size)[:size]
-	if whole, err = r.readAt(r.buf, first*sectorSize); whole {
-		for index := 0; len(data) > 0; index, skip = index+1, 0 {
-			data = data[copy(data, r.buf.payload(index)[skip:]):]
-		}
-	}
-	return whole, err
-}
-
-func (r *reader) readAt(buf []byte, offset int64) (whole bool, err error) {
-	n, err := r.file.ReadAt(buf, offset)
-	if errors.Is(err, io.EOF) {
-		err = nil
-	}
-	return n == len(buf), asDamage(err)
-}
-
-func (r *reader) close() {
-	for i := range r.open {
-		r.open[i].close()
-	}
 }

@@ -165,17 +165,13 @@ func (g *Group) rewrite(w *Write, safe uint64) {
 }
 
 func (w *Write) fetchMoved() error {
-	r := reader{directory: w.files.directory}
-	defer r.close()
+	var pieces []piece
 	for _, m := range w.moves {
-		if !m.fetch {
-			continue
-		}
-		if err := r.read(m.from, w.frame[m.to.offset-w.at.offset:][:m.from.shape.size()]); err != nil {
-			return err
+		if m.fetch {
+			pieces = append(pieces, piece{slot: m.from, data: w.frame[m.to.offset-w.at.offset:][:m.from.shape.size()]})
 		}
 	}
-	return nil
+	return w.files.readPieces(pieces, func(_ *piece, err error) error { return err })
 }
 
 func (l *Log) finishTruncation(w *Write) {

@@ -59,16 +59,15 @@ func (g *Group) Forget(through uint64) bool { return g.storage.log.Forget(throug
 
 // RunLoads reads the entries of several loads of one host.
 func RunLoads(loads []*Load) error {
-	var loader raftlog.Loader
-	defer loader.Close()
+	reads := make([]*raftlog.Load, len(loads))
+	for i, l := range loads {
+		reads[i] = l.read
+	}
+	if err := raftlog.RunLoads(reads); err != nil {
+		return err
+	}
 	for _, l := range loads {
-		var err error
-		l.entries, err = loader.Run(l.read)
-		if errors.Is(err, raftlog.ErrTruncated) || errors.Is(err, raftlog.ErrCorrupt) {
-			l.failure = err
-		} else if err != nil {
-			return err
-		}
+		l.entries, l.failure = l.read.Result()
 	}
 	return nil
 }
