@@ -88,19 +88,29 @@ func (c *crowd) spent() map[string]float64 {
 
 // benchmarkChange reports what it costs, for each range, when change gives the second store the leases of the first.
 func benchmarkChange(b *testing.B, change, undo func(*crowd)) {
-	c, costs := newCrowd(b, 1300), map[string][]float64{}
-	for b.Loop() {
-		c.serve(3 * time.Second)
-		before := c.spent()
+	c := newCrowd(b, 1300)
+	c.reportMedians(b, func() { c.serve(3 * time.Second) }, func() {
 		change(c)
 		c.serveUntilTaken()
-		for unit, after := range c.spent() {
-			costs[unit] = append(costs[unit], (after-before[unit])/float64(c.ranges))
-		}
+	}, func() {
 		c.serve(time.Second)
 		undo(c)
 		c.advance(8 * time.Second)
 		c.awaitHolder(c.nodes[0])
+	})
+}
+
+// reportMedians reports what the event costs for each range. What comes before and after it is not counted.
+func (c *crowd) reportMedians(b *testing.B, prepare, event, undo func()) {
+	costs := map[string][]float64{}
+	for b.Loop() {
+		prepare()
+		before := c.spent()
+		event()
+		for unit, after := range c.spent() {
+			costs[unit] = append(costs[unit], (after-before[unit])/float64(c.ranges))
+		}
+		undo()
 	}
 	b.ReportMetric(0, "ns/op")
 	for unit, all := range costs {

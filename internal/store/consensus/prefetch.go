@@ -9,6 +9,7 @@ func (g *Group) Prefetch(depth prefetch.Depth) {
 		prefetch.Value(g)
 		return
 	case 1:
+		g.node.PrefetchMembers()
 		prefetch.End(g.storage.stamps)
 	}
 	g.storage.log.Prefetch(depth - 1)

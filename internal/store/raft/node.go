@@ -10,6 +10,7 @@
 package raft
 
 import (
+	"tallybrook.example/leasekeeper/internal/base/prefetch"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -43,18 +44,18 @@ const (
 	Leader
 )
 
-// Node is one replica. It must not be copied once it has started.
+// Node is one replica.
 type Node struct {
 	host Host
 	log  *raftlog.Group
 	// desc has the membership that is in force, which is that of the applied entries.
 	desc *ranges.Descriptor
-	// members is in the order of desc.Replicas. It lies in the row, unless the range has more replicas than any move gives it.
+	// members is in the order of desc.Replicas, and has no pointers. A follower never reads it.
 	members []member
 	row
 }
 
-// row is all of a replica's state that is not in its log. It has no pointers.
+// row is what a replica knows of itself. It has no pointers.
 type row struct {
 	// hard.Commit may be ahead of the log's copy, since a new commit index alone is not worth a record.
 	hard raftlog.HardState
@@ -72,8 +73,6 @@ type row struct {
 	canvassing bool
 
 	leadership
-	// places suits five replicas and one that is moving in. Only a candidate or a leader reads them.
-	places [6]member
 }
 
 // Start makes n a follower whose state machine has applied the given entry and has the membership desc.
@@ -87,6 +86,13 @@ func (n *Node) Start(host Host, log *raftlog.Group, self ranges.ReplicaID, desc 
 	*n = Node{host: host, log: log, row: row{hard: hard, applied: applied.Index, self: self}}
 	n.last = n.Position(log.Last())
 	n.SetMembership(desc)
+}
+
+// PrefetchMembers fetches what a leader or a candidate reads beyond the Node itself.
+func (n *Node) PrefetchMembers() {
+	if n.role != Follower {
+		prefetch.Slice(n.members)
+	}
 }
 
 // HardState returns the term, the vote and the commit index.
