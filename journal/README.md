@@ -96,6 +96,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [rebuild-rate](rebuild-rate.md) | Pacing snapshots by delay, their CPU for each byte, and failovers with cold caches |
 | [steady-replication](steady-replication.md) | Groups that append and commit without the Raft library, which checks them later |
 | [own-raft](own-raft.md) | Replacing etcd's library and its bypass by one path, with the library as the tests' oracle |
+| [log-index-and-catching-up](log-index-and-catching-up.md) | A chained index that gained nothing, and reading a returned peer's entries in one pass |
 | [driver-ticks](driver-ticks.md) | Who turns the loop, the length of a tick, and a large node's ceiling |
 | [prefetching](prefetching.md) | Overlapping the loop's cache misses, the last comparison with 0.2, the remaining profile, and 10,000 clients |
 

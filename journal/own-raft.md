@@ -25,7 +25,7 @@ Package `store/raft` has the protocol, and `consensus.Group` keeps its methods. 
 | A step changes the log at once, and only marks what is to be sent. `Flush` sends it | There is no second copy of unstable entries, and no `Ready`. A new leader's first entry and its acquisition share an append with no special code |
 | Whatever rests on the disk goes to `Host.Hold`, including the leader's own acknowledgement and the candidate's requests | One rule gives all the durability. Acknowledgements that share a log write merge |
 | An entry may apply once its place in the log is before the end of the last sync | The log already knows that. A remembered index and term could be fooled by an entry that was written, replaced and written again |
-| The state is one row of numbers, with six places for members | Nothing is allocated, except by a change of membership. A range with more members gets a slice, since no release has limited their number. So the node has four pointers beside its row |
+| The state is one row of numbers, and one array of numbers for the members | Nothing is allocated, except by a change of membership. The members are not in the row, since no release has limited their number and a follower never reads them. So a node has four references beside its row |
 | A window is a count of bytes. A partial acknowledgement subtracts the sizes that the log's index has | It needs no ring. The library's other limit, of 1,024 messages, is gone: each entry counts for 16 bytes more |
 | Proved and unproved voters are counted in the core | The old tally held messages back from the library, and made up others later |
 | A new leader *opens* by assuming that logs agree | 0.4 sent those entries behind the library's back, which then sent them again |
@@ -52,7 +52,19 @@ A sum counts the holder, the successor and three voters.
 | Allocations | 314 | 64 |
 | Messages | 35.4 | 33.4 |
 
-Release 0.4 itself took 237 and 238 µs and 243 allocations for a takeover here. The other 37 went with its record of each range's holders. Of the 31 that are left, 4 are the decoder's and the log's, and none is Raft's.
+Release 0.4 itself took 237 and 238 µs and 243 allocations for a takeover here. The other 37 went with its record of each range's holders. Of the 31 that are left, 4 were the decoder's and the log's, and none is Raft's. The decoder has since stopped allocating.
+
+**Whole processes show much less.** `test/bench/ranges cost` kills one of nine nodes, and charges the CPU of the next 5 s to the leases that move, less the usual idle cost. It ran three times on each commit, alternately, on an AMD EPYC virtual machine, without its phases of a cut and a return.
+
+| µs of process CPU | With the library | Our Raft |
+|---|---|---|
+| Renewal | 80, 89, 45 | 26, 27, 37 |
+| Takeover | 1,173, 801, 699 | 1,216, 818, 705 |
+
+So by that measure a takeover is no cheaper. A profile of a later commit, which read 600 µs, shows why the measure is blunt. A periodic tidying of the disk and a garbage collection fell into those 5 s, and were half of the figure.
+The loops' share was about 210 µs, from 25 samples net, against 440 in 0.4. That commit also has the keeper's cohorts. A cheaper idle node also makes the subtraction smaller. Why the two commits came out level was not traced further.
+
+Requests cost the same, as they should, since steady groups already bypassed the library. Six nodes used 420 µs of CPU for each request of `night` before, and 416 after, in one run each.
 
 ## How it was checked
 
