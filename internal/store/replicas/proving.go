@@ -65,7 +65,7 @@ func (r *Replica) answers(member ranges.Replica) bool {
 	if l := r.Set.Peers.Links.Find(member.Node); l != nil && l.Latest.Flags&health.Unproved != 0 {
 		return false
 	}
-	ignoresUs := r.Keeping.Campaigns >= fruitlessCampaigns && member.ID != r.Self && !slices.Contains(r.proving.replied, member.ID)
+	ignoresUs := r.Keeping.Campaigns >= fruitlessCampaigns && member.ID != r.Self && !r.Group.Gone(member.ID) && !slices.Contains(r.proving.replied, member.ID)
 	return r.Set.Peers.Hears(member) && !ignoresUs
 }
 
