@@ -10,7 +10,7 @@ A budget in the callers ends that, but we do not write every caller. So the node
 ## The design
 
 - **Work stops before it begins.** A transaction that has sent its prepares holds locks, and the cheapest way to free them is to finish. So the driver takes no deadline. Calls wait in the ledger's service instead, where one whose caller has left costs nothing more.
-- **The limit follows waste, and not lateness.** There is none until a caller leaves a call that is at work, on a node that is short of CPU. Each such call lowers it by one, and each answer raises it by a quarter. A fixed limit would cap distant transfers. One that followed departures alone would let a range that is down keep every other account out.
+- **The limit follows waste, and not lateness.** There is none until a caller leaves a call that is at work, on a node that is short of CPU. Each such call lowers it by one, and each answer raises it by a quarter. A fixed limit would cap distant transfers. One that followed departures alone would let a range that is down keep every other account out. On a node that is short of CPU [that still happened](bugs/a-down-range-kept-other-accounts-out.md), so a call that no range took does not count.
 - **The newest call goes first.** It can still be answered within 250 ms, and then has no copies.
 - **A copy joins the running call**, in the service if the request is equal, and in the driver if the request ID is. Only receipts are shared in the service, and the copy's are marked as repeats.
 

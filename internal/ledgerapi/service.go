@@ -94,7 +94,8 @@ func run[Response any](ctx context.Context, s *Service, call func() (*Response, 
 	if err := s.turns.begin(ctx); err != nil {
 		return nil, named(ctx, err)
 	}
-	defer s.turns.end(ctx)
+	var err error
+	defer func() { s.turns.end(ctx, err) }()
 	resp, err := call()
 	if err != nil {
 		return nil, named(ctx, err)

@@ -3,6 +3,7 @@ package ledgerapi
 import (
 	"container/list"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"sync"
@@ -75,9 +76,10 @@ func (t *turns) begin(ctx context.Context) error {
 	}
 }
 
-// end takes the context that begin had.
-func (t *turns) end(ctx context.Context) {
-	wasted := ctx.Err() != nil && t.short()
+// end takes the context that begin had, and the call's error.
+func (t *turns) end(ctx context.Context, err error) {
+	// A call that no range took, as when one is down, has waited and not worked.
+	wasted := ctx.Err() != nil && !errors.Is(err, client.ErrUnavailable) && t.short()
 	t.mu.Lock()
 	if wasted {
 		t.limit = max(min(t.limit, float64(t.working))-1, leastAtWork)

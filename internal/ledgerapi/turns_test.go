@@ -23,7 +23,7 @@ func afterDepartures(t *testing.T, short *bool) *turns {
 	}
 	leave()
 	for range 80 {
-		turns.end(gone)
+		turns.end(gone, client.ErrOutcomeUnknown)
 	}
 	return turns
 }
@@ -42,6 +42,28 @@ func TestCallsWaitOnlyWhileCallersLeaveANodeThatIsShortOfCPU(t *testing.T) {
 		if short = false; turns.begin(t.Context()) != nil {
 			t.Error("calls that are stuck keep others out, though the node has CPU again")
 		}
+	})
+}
+
+func TestCallersThatLeaveARangeThatIsDownKeepNoCallOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New("", func(ctx context.Context, _ *api.Request) (*api.Response, error) {
+			<-ctx.Done()
+			return &api.Response{Error: &api.Error{Code: api.Code_CODE_UNAVAILABLE}}, nil
+		}, nil)
+		s.Short = func() bool { return true }
+		for n := range 100 {
+			go func() {
+				ctx, leave := context.WithTimeout(t.Context(), time.Duration(1+n/80*9)*time.Second)
+				defer leave()
+				_, _ = s.Post(ctx, &api.PostRequest{Merchant: &api.Merchant{Region: "west", Number: 1}, Posting: &api.Posting{Id: "a"}})
+			}()
+		}
+		time.Sleep(2 * time.Second)
+		if err := s.turns.begin(t.Context()); err != nil {
+			t.Errorf("a call for another range got %v", err)
+		}
+		time.Sleep(10 * time.Second)
 	})
 }
 
@@ -64,7 +86,7 @@ func TestTheNewestCallWhoseCallerIsStillThereGoesFirst(t *testing.T) {
 		for synctest.Wait(); len(order) < 2; order = append(order, <-started) {
 			for len(started) == 0 {
 				turns.limit -= 1.0 / answersPerLoss
-				turns.end(t.Context())
+				turns.end(t.Context(), nil)
 				synctest.Wait()
 			}
 		}
