@@ -45,7 +45,19 @@ The figures are the whole processes' CPU, over all replicas.
 
 The return also gained from another change, which cut its moves from 4,292 to 3,600.
 
-An idle node's profile then had no large part:
+Three more pairs ran in the same way with our own Raft as well, and with no profiling. In the last two, 0.4's leases were not all home when the node was killed, or moved more than once, so its last two figures there say little.
+
+| | 0.4 | Now | Target |
+|---|---|---|---|
+| Renewal, µs | 99, 132, 91 | 59, 70, 55 | 50, **missed** |
+| A region's cut, µs | 913, 1,436, 913 | 409, 346, 435 | |
+| Its return, µs | 1,581, 6,520, 2,076 | 595, 1,441, 1,097 | |
+| Takeover after a kill, µs | 698, 1,583, 1,575 | 799, 715, 616 | |
+| Idle node with 6,667 replicas, cores | 0.051, 0.070, 0.059 | 0.041, 0.055, 0.049 | 0.035, **missed** |
+
+A takeover's figure is the least sure. It has only 1,200 leases, and one collection or one pass of `Tidy` in its five seconds changes it by hundreds.
+
+With cohorts alone, the idle node's profile had no large part:
 
 | Share, % | Of |
 |---|---|
@@ -66,6 +78,8 @@ With `Config.Audit`, the simulation and the store's tests compare each shared or
 - **A rule that depends on the range's ID.** A change that landed meanwhile sends each returning lease to one replica, by a shuffle. The cohort's lease then waited, while others would have moved. A verdict that waits for a target is no longer shared.
 - **Names that need supplies.** After a reboot, followers count a name's acknowledgements from supplies. A replica that had found its neighbour level from that neighbour's fetch never asked for one. It showed in three seeds of 600.
 - **A leader that is not in the descriptor.** It is known only as the last stranger to write, and is forgotten with no event. It showed in one seed of 500.
+
+A test of `Verdict.For` against `Decide`, with 3,000 random cohorts, caught four of five planted bugs. It missed the dropping of the check for a detour.
 
 Our first audit of followers was itself wrong. It demanded that a review agree until the deadline, but a deadline may rest on an extension that is later refused, as it always could.
 
