@@ -193,6 +193,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [second-release-figures](second-release-figures.md) | What 0.2 measured, and the targets that it missed |
 | [fourth-release-figures](fourth-release-figures.md) | What the fixes of 0.4 cost the main job |
 | [time-table-0.4](time-table-0.4.md) | Where 0.4's time goes on 90 machines, beside the hardware's limit |
+| [time-table-0.5](time-table-0.5.md) | The same with short timeouts: false takeovers, a slower loss of a region, and a quicker return |
 | [peers](peers.md) | 0.4's cost and failover beside TigerBeetle's and PostgreSQL's |
 | [second-limits](second-limits.md) | Limits that a marked test must still keep, and tests that were made strict again |
 | [third-release-figures](third-release-figures.md) | Every run of the main job on nine nodes, in 0.2 and 0.3 |
