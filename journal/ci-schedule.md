@@ -120,3 +120,18 @@ With it, twelve runs of twelve passed, ten of them on tmpfs. The old loop saw on
 
 A smaller race remains. In the run that saw 54, on the slowed disk, eight snapshots were queued up to two seconds late. The likely cause is that their leases had moved during the absence,
 and a new leader must first probe the follower over the slow link. That was not changed.
+
+## Using the half that idled
+
+By 0.4 a run took 53 minutes. For 22 of them the quiet tests and the bulk writers had half of the cores, and the other half idled to protect the disk.
+
+| Option | Minutes | Verdict |
+|---|---|---|
+| Run every step but the fault suite on the idle half, with its files in memory | 37 | Chosen. No fault test changes its cores, threads or disk |
+| Run the parallel fault tests there too, with the lab adding a sync's delay | 32, an estimate | Not built. Those tests would lose their real disk and half of their cores, and that half is now full |
+
+The first run passed in 2,225 s: 863 for the shared fault tests, and then 1,312 for the solo ones beside 1,362 for the other steps. The race detector took 658 s of those.
+Beside the solo tests a sync's median stayed under 2 ms, but for 4 ms under one bulk writer, so the neighbours do not load the disk. The host withheld up to 3 cores on average while the small tests ran in four lanes.
+
+The unit tests now sync nothing real when the whole suite runs. `go test ./...` and `.ci/run test` still use the disk.
+Thirty minutes needs both sides to shrink: three tests that move replicas take 14 minutes of one, and the plain unit tests, which the race detector repeats, take 5 of the other.

@@ -142,7 +142,7 @@ In the median of those 40 the node lost 700 leases, and a peer heard it again 19
 
 The machines still mostly wait, and now chiefly for **the slowest replica of a quorum that has no spare**. In order of the waits that they caused:
 
-1. A region's loss. Find why slow voters fall back to 750 ms, and whether shedding then does harm. Four fifths of the ranges were already served within 0.6 s.
+1. A region's loss. [On thirty better machines](region-loss-with-short-timeouts.md) it was quicker than in 0.4, so repeat it beside a very slow survivor, and find whether shedding then does harm. Four fifths of the ranges were already served within 0.6 s.
 2. A slow holder, which should lose its leases in a second or two, and not keep most of them for a minute.
 3. Heartbeats that a node's own bursts of writing delay. Until then the short timeout costs a false takeover every few seconds under load.
 4. A client that recovers from falling behind. Measuring the nodes beyond 1,200,000 also needs more load machines, or larger ones.
