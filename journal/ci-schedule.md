@@ -133,5 +133,5 @@ By 0.4 a run took 53 minutes. For 22 of them the quiet tests and the bulk writer
 The first run passed in 2,225 s: 863 for the shared fault tests, and then 1,312 for the solo ones beside 1,362 for the other steps. The race detector took 658 s of those.
 Beside the solo tests a sync's median stayed under 2 ms, but for 4 ms under one bulk writer, so the neighbours do not load the disk. The host withheld up to 3 cores on average while the small tests ran in four lanes.
 
-The unit tests now sync nothing real when the whole suite runs. `go test ./...` and `.ci/run test` still use the disk.
+When the whole suite runs, only the fault tests now meet a real disk, which makes the others easier. `go test ./...` and `.ci/run test` still use it. The solo tests are harder, since they have busy neighbours.
 Thirty minutes needs both sides to shrink: three tests that move replicas take 14 minutes of one, and the plain unit tests, which the race detector repeats, take 5 of the other.

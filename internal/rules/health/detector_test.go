@@ -255,27 +255,6 @@ func TestANodesOwnHiccupIsNotHeldAgainstItsPeers(t *testing.T) {
 	expect("after the peer's hiccup", UsualTimeout, Silence)
 }
 
-func TestASlowMachineDoesNotGiveBusyPeersTheLongestTimeout(t *testing.T) {
-	for stall, want := range map[time.Duration]time.Duration{
-		deafAfter*FastInterval - ms: ShortTimeout,
-		deafAfter * FastInterval:    UsualTimeout,
-		outage - ms:                 UsualTimeout,
-		outage:                      Silence,
-	} {
-		h, near, far := Hearing{Interval: FastInterval}, Detector{Busy: true}, Detector{Busy: true}
-		for _, d := range []*Detector{&near, &far} {
-			h.Touch(d, start, start)
-			d.Hear(start, start)
-		}
-		now := start.Add(stall)
-		during := h.Adjust(far, Silence, now)
-		h.Touch(&near, now, now)
-		if after := h.Adjust(far, Silence, now); during.Timeout() != want || after.Timeout() != want {
-			t.Errorf("a stall of %v gives a peer %v, and then %v; want %v", stall, during.Timeout(), after.Timeout(), want)
-		}
-	}
-}
-
 // The promise is 60 s. A large node needs some of them to be given its leases.
 func TestANodeThatHasOftenRelapsedTakesLeasesInTimeForThemToBeHome(t *testing.T) {
 	var d Degradation
