@@ -192,6 +192,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [lab-faults](lab-faults.md) | How the lab delays links and sets faults |
 | [second-release-figures](second-release-figures.md) | What 0.2 measured, and the targets that it missed |
 | [fourth-release-figures](fourth-release-figures.md) | What the fixes of 0.4 cost the main job |
+| [fifth-release-figures](fifth-release-figures.md) | Every run of 0.5 against 0.4: failover, full stores, single calls and busy cores |
 | [time-table-0.4](time-table-0.4.md) | Where 0.4's time goes on 90 machines, beside the hardware's limit |
 | [time-table-0.5](time-table-0.5.md) | The same with short timeouts: false takeovers, a slower loss of a region, and a quicker return |
 | [peers](peers.md) | 0.4's cost and failover beside TigerBeetle's and PostgreSQL's |

@@ -9,7 +9,7 @@ The two programs ran in turn on a 32-core AMD EPYC virtual machine that ran noth
 | adab6754 | 153 and 163 | 60 and 61 | 456 and 447 | 642 and 595 |
 | 3930e2c9 | 145 and 145 | 60 and 60 | 405 and 438 | 584 and 590 |
 
-Each figure is the median of three runs. [The manual](../docs/performance.md#on-one-machine) has every run of the last row.
+Each figure is the median of three runs. In the last row, 0.3 took 169, 145 and 144 µs, and 0.4 took 142, 152 and 145.
 
 The fixes cost about 6% of the servers' CPU by the medians in the first two sets, and under 1% in the last, though no cost was removed in between. So three runs do not resolve a difference of this size. The single runs overlap, since a busy host added up to 30% to one of 0.3's. The p99 of balances rose by 0.3 to 0.7 ms. Failovers did not change by more than the noise.
 We did not measure which fixes the CPU went to. The costs that show only under a fault are in each bug's file.
