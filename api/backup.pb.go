@@ -1042,7 +1042,9 @@ func (*LoadResponse) Descriptor() ([]byte, []int) {
 type ChangeLossResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many of the keys this call stored.
-	Stored        int64 `protobuf:"varint,1,opt,name=stored,proto3" json:"stored,omitempty"`
+	Stored int64 `protobuf:"varint,1,opt,name=stored,proto3" json:"stored,omitempty"`
+	// With take_survivors, the next ones. None are left once this is empty.
+	Survivors     []*KeyValue `protobuf:"bytes,2,rep,name=survivors,proto3" json:"survivors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1082,6 +1084,13 @@ func (x *ChangeLossResponse) GetStored() int64 {
 		return x.Stored
 	}
 	return 0
+}
+
+func (x *ChangeLossResponse) GetSurvivors() []*KeyValue {
+	if x != nil {
+		return x.Survivors
+	}
+	return nil
 }
 
 type LastLoadedRequest struct {
@@ -1602,9 +1611,10 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\x04done\x18\x01 \x01(\bR\x04done\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\rR\bchecksum\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\"\x0e\n" +
-	"\fLoadResponse\",\n" +
+	"\fLoadResponse\"d\n" +
 	"\x12ChangeLossResponse\x12\x16\n" +
-	"\x06stored\x18\x01 \x01(\x03R\x06stored\";\n" +
+	"\x06stored\x18\x01 \x01(\x03R\x06stored\x126\n" +
+	"\tsurvivors\x18\x02 \x03(\v2\x18.leasekeeper.v1.KeyValueR\tsurvivors\";\n" +
 	"\x11LastLoadedRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"&\n" +
@@ -1700,7 +1710,8 @@ var file_leasekeeper_v1_backup_proto_goTypes = []any{
 	(*InitRequest)(nil),           // 32: leasekeeper.v1.InitRequest
 	(*RevokedKey)(nil),            // 33: leasekeeper.v1.RevokedKey
 	(*Range)(nil),                 // 34: leasekeeper.v1.Range
-	(*Import)(nil),                // 35: leasekeeper.v1.Import
+	(*KeyValue)(nil),              // 35: leasekeeper.v1.KeyValue
+	(*Import)(nil),                // 36: leasekeeper.v1.Import
 }
 var file_leasekeeper_v1_backup_proto_depIdxs = []int32{
 	32, // 0: leasekeeper.v1.DescribeResponse.placement:type_name -> leasekeeper.v1.InitRequest
@@ -1709,45 +1720,46 @@ var file_leasekeeper_v1_backup_proto_depIdxs = []int32{
 	31, // 3: leasekeeper.v1.IdentifyResponse.members:type_name -> leasekeeper.v1.IdentifyResponse.MembersEntry
 	10, // 4: leasekeeper.v1.ListPinsResponse.pins:type_name -> leasekeeper.v1.PinnedRange
 	34, // 5: leasekeeper.v1.ListUnmarkedResponse.ranges:type_name -> leasekeeper.v1.Range
-	33, // 6: leasekeeper.v1.FinishShardRequest.revoked:type_name -> leasekeeper.v1.RevokedKey
-	33, // 7: leasekeeper.v1.FinishRestoreRequest.revoked:type_name -> leasekeeper.v1.RevokedKey
-	0,  // 8: leasekeeper.v1.Backup.Describe:input_type -> leasekeeper.v1.DescribeRequest
-	2,  // 9: leasekeeper.v1.Backup.Identify:input_type -> leasekeeper.v1.IdentifyRequest
-	4,  // 10: leasekeeper.v1.Backup.Hold:input_type -> leasekeeper.v1.HoldRequest
-	6,  // 11: leasekeeper.v1.Backup.Resume:input_type -> leasekeeper.v1.ResumeRequest
-	8,  // 12: leasekeeper.v1.Backup.ListPins:input_type -> leasekeeper.v1.ListPinsRequest
-	11, // 13: leasekeeper.v1.Backup.ListUnmarked:input_type -> leasekeeper.v1.ListUnmarkedRequest
-	13, // 14: leasekeeper.v1.Backup.Release:input_type -> leasekeeper.v1.ReleaseRequest
-	15, // 15: leasekeeper.v1.Backup.Export:input_type -> leasekeeper.v1.ExportRequest
-	15, // 16: leasekeeper.v1.Backup.Checksum:input_type -> leasekeeper.v1.ExportRequest
-	35, // 17: leasekeeper.v1.Backup.Load:input_type -> leasekeeper.v1.Import
-	20, // 18: leasekeeper.v1.Backup.LastLoaded:input_type -> leasekeeper.v1.LastLoadedRequest
-	35, // 19: leasekeeper.v1.Backup.ChangeLoss:input_type -> leasekeeper.v1.Import
-	22, // 20: leasekeeper.v1.Backup.FinishShard:input_type -> leasekeeper.v1.FinishShardRequest
-	24, // 21: leasekeeper.v1.Backup.FinishRestore:input_type -> leasekeeper.v1.FinishRestoreRequest
-	26, // 22: leasekeeper.v1.Backup.NoteBackup:input_type -> leasekeeper.v1.NoteBackupRequest
-	28, // 23: leasekeeper.v1.Backup.ForgetBackup:input_type -> leasekeeper.v1.ForgetBackupRequest
-	1,  // 24: leasekeeper.v1.Backup.Describe:output_type -> leasekeeper.v1.DescribeResponse
-	3,  // 25: leasekeeper.v1.Backup.Identify:output_type -> leasekeeper.v1.IdentifyResponse
-	5,  // 26: leasekeeper.v1.Backup.Hold:output_type -> leasekeeper.v1.HoldResponse
-	7,  // 27: leasekeeper.v1.Backup.Resume:output_type -> leasekeeper.v1.ResumeResponse
-	9,  // 28: leasekeeper.v1.Backup.ListPins:output_type -> leasekeeper.v1.ListPinsResponse
-	12, // 29: leasekeeper.v1.Backup.ListUnmarked:output_type -> leasekeeper.v1.ListUnmarkedResponse
-	14, // 30: leasekeeper.v1.Backup.Release:output_type -> leasekeeper.v1.ReleaseResponse
-	16, // 31: leasekeeper.v1.Backup.Export:output_type -> leasekeeper.v1.ExportResponse
-	17, // 32: leasekeeper.v1.Backup.Checksum:output_type -> leasekeeper.v1.ChecksumResponse
-	18, // 33: leasekeeper.v1.Backup.Load:output_type -> leasekeeper.v1.LoadResponse
-	21, // 34: leasekeeper.v1.Backup.LastLoaded:output_type -> leasekeeper.v1.LastLoadedResponse
-	19, // 35: leasekeeper.v1.Backup.ChangeLoss:output_type -> leasekeeper.v1.ChangeLossResponse
-	23, // 36: leasekeeper.v1.Backup.FinishShard:output_type -> leasekeeper.v1.FinishShardResponse
-	25, // 37: leasekeeper.v1.Backup.FinishRestore:output_type -> leasekeeper.v1.FinishRestoreResponse
-	27, // 38: leasekeeper.v1.Backup.NoteBackup:output_type -> leasekeeper.v1.NoteBackupResponse
-	29, // 39: leasekeeper.v1.Backup.ForgetBackup:output_type -> leasekeeper.v1.ForgetBackupResponse
-	24, // [24:40] is the sub-list for method output_type
-	8,  // [8:24] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	35, // 6: leasekeeper.v1.ChangeLossResponse.survivors:type_name -> leasekeeper.v1.KeyValue
+	33, // 7: leasekeeper.v1.FinishShardRequest.revoked:type_name -> leasekeeper.v1.RevokedKey
+	33, // 8: leasekeeper.v1.FinishRestoreRequest.revoked:type_name -> leasekeeper.v1.RevokedKey
+	0,  // 9: leasekeeper.v1.Backup.Describe:input_type -> leasekeeper.v1.DescribeRequest
+	2,  // 10: leasekeeper.v1.Backup.Identify:input_type -> leasekeeper.v1.IdentifyRequest
+	4,  // 11: leasekeeper.v1.Backup.Hold:input_type -> leasekeeper.v1.HoldRequest
+	6,  // 12: leasekeeper.v1.Backup.Resume:input_type -> leasekeeper.v1.ResumeRequest
+	8,  // 13: leasekeeper.v1.Backup.ListPins:input_type -> leasekeeper.v1.ListPinsRequest
+	11, // 14: leasekeeper.v1.Backup.ListUnmarked:input_type -> leasekeeper.v1.ListUnmarkedRequest
+	13, // 15: leasekeeper.v1.Backup.Release:input_type -> leasekeeper.v1.ReleaseRequest
+	15, // 16: leasekeeper.v1.Backup.Export:input_type -> leasekeeper.v1.ExportRequest
+	15, // 17: leasekeeper.v1.Backup.Checksum:input_type -> leasekeeper.v1.ExportRequest
+	36, // 18: leasekeeper.v1.Backup.Load:input_type -> leasekeeper.v1.Import
+	20, // 19: leasekeeper.v1.Backup.LastLoaded:input_type -> leasekeeper.v1.LastLoadedRequest
+	36, // 20: leasekeeper.v1.Backup.ChangeLoss:input_type -> leasekeeper.v1.Import
+	22, // 21: leasekeeper.v1.Backup.FinishShard:input_type -> leasekeeper.v1.FinishShardRequest
+	24, // 22: leasekeeper.v1.Backup.FinishRestore:input_type -> leasekeeper.v1.FinishRestoreRequest
+	26, // 23: leasekeeper.v1.Backup.NoteBackup:input_type -> leasekeeper.v1.NoteBackupRequest
+	28, // 24: leasekeeper.v1.Backup.ForgetBackup:input_type -> leasekeeper.v1.ForgetBackupRequest
+	1,  // 25: leasekeeper.v1.Backup.Describe:output_type -> leasekeeper.v1.DescribeResponse
+	3,  // 26: leasekeeper.v1.Backup.Identify:output_type -> leasekeeper.v1.IdentifyResponse
+	5,  // 27: leasekeeper.v1.Backup.Hold:output_type -> leasekeeper.v1.HoldResponse
+	7,  // 28: leasekeeper.v1.Backup.Resume:output_type -> leasekeeper.v1.ResumeResponse
+	9,  // 29: leasekeeper.v1.Backup.ListPins:output_type -> leasekeeper.v1.ListPinsResponse
+	12, // 30: leasekeeper.v1.Backup.ListUnmarked:output_type -> leasekeeper.v1.ListUnmarkedResponse
+	14, // 31: leasekeeper.v1.Backup.Release:output_type -> leasekeeper.v1.ReleaseResponse
+	16, // 32: leasekeeper.v1.Backup.Export:output_type -> leasekeeper.v1.ExportResponse
+	17, // 33: leasekeeper.v1.Backup.Checksum:output_type -> leasekeeper.v1.ChecksumResponse
+	18, // 34: leasekeeper.v1.Backup.Load:output_type -> leasekeeper.v1.LoadResponse
+	21, // 35: leasekeeper.v1.Backup.LastLoaded:output_type -> leasekeeper.v1.LastLoadedResponse
+	19, // 36: leasekeeper.v1.Backup.ChangeLoss:output_type -> leasekeeper.v1.ChangeLossResponse
+	23, // 37: leasekeeper.v1.Backup.FinishShard:output_type -> leasekeeper.v1.FinishShardResponse
+	25, // 38: leasekeeper.v1.Backup.FinishRestore:output_type -> leasekeeper.v1.FinishRestoreResponse
+	27, // 39: leasekeeper.v1.Backup.NoteBackup:output_type -> leasekeeper.v1.NoteBackupResponse
+	29, // 40: leasekeeper.v1.Backup.ForgetBackup:output_type -> leasekeeper.v1.ForgetBackupResponse
+	25, // [25:41] is the sub-list for method output_type
+	9,  // [9:25] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_backup_proto_init() }

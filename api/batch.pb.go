@@ -1188,8 +1188,12 @@ type LossChange struct {
 	// The keys are from a backup, which has no request IDs. All those of its writes are from before this
 	// time, in Unix nanoseconds, so the range refuses earlier ones from now on.
 	IdsBeforeUnixNanos int64 `protobuf:"varint,4,opt,name=ids_before_unix_nanos,json=idsBeforeUnixNanos,proto3" json:"ids_before_unix_nanos,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Goes with `lost`, and takes out the keys that have survived in partly lost key groups. If the span is one
+	// such group, all of it becomes lost. The import's keys, which the caller has saved, are deleted if they are
+	// lost and have the same mod_revision. The result has the next of the span's survivors, which are lost but stored.
+	TakeSurvivors bool `protobuf:"varint,5,opt,name=take_survivors,json=takeSurvivors,proto3" json:"take_survivors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LossChange) Reset() {
@@ -1248,6 +1252,13 @@ func (x *LossChange) GetIdsBeforeUnixNanos() int64 {
 		return x.IdsBeforeUnixNanos
 	}
 	return 0
+}
+
+func (x *LossChange) GetTakeSurvivors() bool {
+	if x != nil {
+		return x.TakeSurvivors
+	}
+	return false
 }
 
 // LostSpan is lost keys, from start up to end. An empty end has no limit.
@@ -2535,13 +2546,14 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\n" +
 	"PartRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x16\n" +
-	"\x06record\x18\x02 \x01(\fR\x06record\"{\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"\xa2\x01\n" +
 	"\n" +
 	"LossChange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x12\n" +
 	"\x04lost\x18\x03 \x01(\bR\x04lost\x121\n" +
-	"\x15ids_before_unix_nanos\x18\x04 \x01(\x03R\x12idsBeforeUnixNanos\"2\n" +
+	"\x15ids_before_unix_nanos\x18\x04 \x01(\x03R\x12idsBeforeUnixNanos\x12%\n" +
+	"\x0etake_survivors\x18\x05 \x01(\bR\rtakeSurvivors\"2\n" +
 	"\bLostSpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\"p\n" +

@@ -1023,6 +1023,16 @@ func (m *LossChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TakeSurvivors {
+		i--
+		if m.TakeSurvivors {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IdsBeforeUnixNanos != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdsBeforeUnixNanos))
 		i--
@@ -2583,6 +2593,9 @@ func (m *LossChange) SizeVT() (n int) {
 	}
 	if m.IdsBeforeUnixNanos != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdsBeforeUnixNanos))
+	}
+	if m.TakeSurvivors {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5288,6 +5301,26 @@ func (m *LossChange) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakeSurvivors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakeSurvivors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10324,6 +10357,26 @@ func (m *LossChange) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakeSurvivors", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TakeSurvivors = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

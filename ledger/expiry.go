@@ -101,7 +101,7 @@ func (l *Ledger) releaseExpired(ctx context.Context, m Merchant) error {
 func (l *Ledger) releaseUncontested(ctx context.Context, m Merchant) (capturing []storedHold, _ error) {
 	expired := l.expiredHolds(m)
 	for !expired.done() {
-		found, err := l.readUnlessSuspended(ctx, m, expired.ops()...)
+		found, err := l.readUnlessDamaged(ctx, m, expired.ops()...)
 		if err != nil {
 			return nil, err
 		}
@@ -161,7 +161,7 @@ func (l *Ledger) expire(ctx context.Context, m Merchant, holds []storedHold) err
 
 // unexpiredHold reads one hold, and ends it if it has expired.
 func (l *Ledger) unexpiredHold(ctx context.Context, m Merchant, id string) (storedHold, error) {
-	found, err := l.readUnlessSuspended(ctx, m, client.GetWithClock(m.keys().id(openHolds, id)))
+	found, err := l.readUnlessDamaged(ctx, m, client.GetWithClock(m.keys().id(openHolds, id)))
 	if err != nil {
 		return storedHold{}, err
 	}

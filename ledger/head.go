@@ -151,3 +151,13 @@ func upgradeBatch(k keys) client.Batch {
 		},
 	}
 }
+
+// readUnlessDamaged is for a call that may go on to end a hold, which does not use the head. In an account that
+// release 0.4 left suspended, a hold may have come back from a backup, and ending it again would write over its true end.
+func (l *Ledger) readUnlessDamaged(ctx context.Context, m Merchant, ops ...client.Op) ([]*client.OpResult, error) {
+	found, err := l.history(m).read(ctx, append(ops, client.Get(m.keys().of(headKey)))...)
+	if err == nil {
+		_, _, err = m.parseHead(found[len(ops)])
+	}
+	return found, err
+}

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"tallybrook.example/leasekeeper/client"
@@ -48,27 +47,4 @@ func TestAnEpochBelowThatOfTheLastCheckIsNoticed(t *testing.T) {
 	}
 	check(t, repeatAfter(ahead+recoveryLeap))
 	known.Failure(t, "confirm-with-a-lower-epoch", repeatAfter(ahead-recoveryLeap))
-}
-
-func TestALostMarkIsNoticedThoughALaterDayHasOne(t *testing.T) {
-	datesWithout := func(lost Date) error {
-		s, ctx := newMarket(t), t.Context()
-		l := s.ledger(nil)
-		takeBack(t, l, buyer, []string{fmt.Sprintf("%s%0*d", dayMarks, dayDigits, lost)}, func() {
-			for day := monday; day < monday+3; day++ {
-				s.stopped.Store(noonOf(day).UnixNano())
-				check(t, errorOf(l.Post(ctx, buyer, Posting{ID: day.String(), Amount: 1, Time: noonOf(monday - 9)})))
-			}
-		})
-		if _, err := l.Reconcile(ctx, buyer); isDamage(err) {
-			return nil
-		}
-		s.wantFunds(1003, 0)
-		if got := s.datesOfBuyer(); !slices.Equal(got, []Date{monday, monday, monday + 1, monday + 2}) {
-			return fmt.Errorf("the dates are %v", got)
-		}
-		return nil
-	}
-	check(t, datesWithout(monday+2))
-	known.Failure(t, "lost-day-mark", datesWithout(monday+1))
 }

@@ -13,7 +13,6 @@ const pageKeys = 1000
 // balance, have the content that was posted, and each have an ID of their own that a
 // repeat would find, as has each declined post. If not, the error is a *DamageError.
 // Posts and archiving may go on meanwhile: the statement is of an instant during the call.
-// It ends the suspension of an account that adds up: see Suspend.
 func (l *Ledger) Reconcile(ctx context.Context, m Merchant) (Statement, error) {
 	return l.Audit(ctx, m, func(Entry) {})
 }
@@ -21,15 +20,6 @@ func (l *Ledger) Reconcile(ctx context.Context, m Merchant) (Statement, error) {
 // Audit is Reconcile, and also shows visit each entry, oldest first.
 func (l *Ledger) Audit(ctx context.Context, m Merchant, visit func(Entry)) (Statement, error) {
 	if err := m.check(); err != nil {
-		return Statement{}, err
-	}
-	visited := false
-	s, err := l.audit(ctx, m, func(e Entry) { visited = true; visit(e) }, l.checkIDs)
-	if visited || !isDamage(err) {
-		return s, err
-	}
-	// The account may be suspended, or have been until another call ended that.
-	if err := l.liftSuspension(ctx, m); err != nil {
 		return Statement{}, err
 	}
 	return l.audit(ctx, m, visit, l.checkIDs)

@@ -101,7 +101,7 @@ func (r *loneRange) run(req *api.Request) (*api.Response, error) {
 	return statetest.Write(r.engine, &r.at, req, clock.System{}.Now().Wall)
 }
 
-func serveKeys(t *testing.T, refuse api.Code, others ...func(*grpc.Server)) {
+func serveKeys(t *testing.T, refuse api.Code) {
 	engine, err := state.Open(state.Options{FS: vfs.NewMem(), Dir: "state", CacheBytes: 1 << 20, MemTableBytes: 1 << 20})
 	if err != nil {
 		t.Fatal(err)
@@ -109,9 +109,6 @@ func serveKeys(t *testing.T, refuse api.Code, others ...func(*grpc.Server)) {
 	t.Cleanup(func() { _ = engine.Close() })
 	desc := &ranges.Descriptor{ID: 1, Replicas: []ranges.Replica{{ID: 1, Node: 1}}}
 	serveNode(t, func(s *grpc.Server, addr string) {
-		for _, register := range others {
-			register(s)
-		}
 		api.RegisterKVServer(s, server.New(server.Config{
 			Store: &loneRange{engine: engine, at: replica.State{Desc: desc}, refuse: refuse},
 			Locate: func(context.Context, *api.LocateRequest) (*api.LocateResponse, error) {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -11,7 +12,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/ops/backup"
-	"tallybrook.example/leasekeeper/ledger"
 )
 
 const lossParallel = 16
@@ -40,14 +40,14 @@ func printLost(w io.Writer, lost []lostSpan) {
 	}
 }
 
-// findLost returns the lost keys that the command's span flags choose, in order, and the others that can be read.
-func findLost(cmd *cobra.Command, cluster *cluster) (_ []lostSpan, readable *keys.Set, _ error) {
+// findLost returns the lost keys that the command's span flags choose, in order, and that span.
+func findLost(cmd *cobra.Command, cluster *cluster) (_ []lostSpan, chosen keys.Span, _ error) {
 	if name := emptyBound(cmd); name != "" {
-		return nil, nil, usagef(cmd, "--%s is empty: leave it out if you mean no bound", name)
+		return nil, chosen, usagef(cmd, "--%s is empty: leave it out if you mean no bound", name)
 	}
 	span, err := parseSpan(cmd, parsePlace)
 	if err != nil {
-		return nil, nil, err
+		return nil, span, err
 	}
 	var found lostListing
 	err = cluster.withAdmin(cmd.Context(), func(node api.AdminClient) (err error) {
@@ -55,17 +55,16 @@ func findLost(cmd *cobra.Command, cluster *cluster) (_ []lostSpan, readable *key
 		return err
 	})
 	if err != nil {
-		return nil, nil, err
+		return nil, span, err
 	}
-	readable = keys.NewSet(span).Minus(keys.NewSet(spansOf(found.lost)...)).Minus(found.unheld).Minus(found.unlisted)
 	doubts := found.doubts()
 	if len(found.lost) == 0 {
-		return []lostSpan{}, readable, errors.Join(doubts...)
+		return []lostSpan{}, span, errors.Join(doubts...)
 	}
 	for _, doubt := range doubts {
 		cmd.PrintErrf("Note that %v.\n", doubt)
 	}
-	return found.lost, readable, nil
+	return found.lost, span, nil
 }
 
 func spansOf(lost []lostSpan) (spans []keys.Span) {
@@ -100,12 +99,13 @@ lacked. A request that depends on one of them fails, until it is restored or rel
 }
 
 // addLossFlags gives cmd the flags that 'lost restore' and 'lost release' share.
-func addLossFlags(cmd *cobra.Command) (flags *copyFlags, confirm *bool) {
+func addLossFlags(cmd *cobra.Command) (flags *copyFlags, confirm *bool, survivors *survivorsFile) {
 	flags = addCopyFlags(cmd, lossParallel, "how many ranges to work on at once")
 	addSpanFlags(cmd)
-	confirm = cmd.Flags().Bool("confirm", false, "make the change, which is otherwise only shown")
-	explicit(cmd.Flags(), "confirm")
-	return flags, confirm
+	confirm, survivors = cmd.Flags().Bool("confirm", false, "make the change, which is otherwise only shown"), new(survivorsFile)
+	cmd.Flags().StringVar(&survivors.path, "survivors", "", "drop the keys that have survived in partly lost key groups, after adding them to this `file`")
+	explicit(cmd.Flags(), "confirm", "survivors")
+	return flags, confirm, survivors
 }
 
 func newLostReleaseCommand() *cobra.Command {
@@ -114,8 +114,8 @@ func newLostReleaseCommand() *cobra.Command {
 		Short: "Give lost keys up, so that they read as absent and can be written",
 		Long: `Give lost keys up: all of them, or those that the flags choose. They then read as
 absent, so a ledger there shows a balance of 0 and takes old posts again. That
-cannot be undone, and 'lost restore' no longer fills them. No other key changes,
-but an account that keeps some of its keys is suspended unless it adds up.
+cannot be undone, and 'lost restore' no longer fills them. A key group is given
+up as a whole, so one that is only partly lost needs --survivors.
 
 An account's prefix has no closing brace, so that it covers the archive too.
 Without --confirm it only shows what it would release.`,
@@ -123,37 +123,41 @@ Without --confirm it only shows what it would release.`,
   leasekeeper lost release --prefix 'east/{00000042' --confirm`,
 		Args: arguments(0, 0),
 	}
-	flags, confirm := addLossFlags(cmd)
+	flags, confirm, survivors := addLossFlags(cmd)
 	cmd.Flag("rate").Hidden = true // It copies nothing.
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		opts, err := flags.options(cmd)
 		if err != nil {
 			return err
 		}
-		lost, readable, err := findLost(cmd, flags.cluster)
+		lost, err := findLostGroups(cmd, flags.cluster)
 		if err != nil {
 			return err
 		}
-		parted := partedAccounts{cluster: flags.cluster}
+		set := keys.NewSet(spansOf(lost)...)
+		parted := set.PartedGroups()
 		if *confirm && len(lost) > 0 {
-			parted = accountsPartedBy(keys.NewSet(spansOf(lost)...), flags.cluster)
-			err := parted.suspend(cmd, func(heads [][]byte) error {
-				return backup.ReleaseEdited(cmd.Context(), heads, ledger.SuspendedHead, opts)
-			})
+			if len(parted) > 0 && survivors.path == "" {
+				return survivors.missing(parted[0])
+			}
+			err := survivors.take(cmd, set, opts)
 			if err == nil {
 				_, err = showCopying(cmd, "released", func(p *backup.Progress) (struct{}, error) {
-					return struct{}{}, backup.Release(cmd.Context(), spansOf(lost), opts, p)
+					return struct{}{}, backup.Release(cmd.Context(), slices.Concat(spansOf(lost), parted), opts, p)
 				})
 			}
 			if err != nil {
 				return fmt.Errorf("%w\nSome of the keys may have been released: repeat the command", err)
 			}
 		}
-		err = printResult(cmd, struct {
+		result := struct {
 			Released bool       `json:"released"`
 			Lost     []lostSpan `json:"lost"`
-		}{*confirm && len(lost) > 0, lost}, func(w io.Writer) {
-			switch printLost(w, lost); {
+			partedResult
+		}{*confirm && len(lost) > 0, lost, survivors.result(parted)}
+		return printResult(cmd, result, func(w io.Writer) {
+			printLost(w, lost)
+			switch result.print(w, result.Released); {
 			case len(lost) == 0:
 			case *confirm:
 				fmt.Fprintf(w, "Released %s. Those keys now read as absent.\n", count(len(lost), "span"))
@@ -161,10 +165,6 @@ Without --confirm it only shows what it would release.`,
 				fmt.Fprintln(w, "Nothing was changed. To let those keys read as absent, so that a ledger there shows a balance of 0, add: --confirm")
 			}
 		})
-		if !*confirm {
-			return err
-		}
-		return errors.Join(err, parted.reconcile(cmd, readable))
 	}
 	return cmd
 }
@@ -177,6 +177,7 @@ type refillResult struct {
 	Spans []spanRow `json:"spans"`
 	Left  []spanRow `json:"left,omitempty"`
 	Keys  int64     `json:"keys"`
+	partedResult
 }
 
 func newLostRestoreCommand() *cobra.Command {
@@ -184,17 +185,17 @@ func newLostRestoreCommand() *cobra.Command {
 		Use:   "restore URL",
 		Short: "Put lost keys back from a backup, into the running cluster",
 		Long: `Put lost keys back as the backup at URL has them: all of them, or those that the
-flags choose. They never read as absent meanwhile, and no other key changes.
-Writes that they had after the backup are gone. It is safe to repeat.
-An account that had lost only some of its keys is suspended unless it adds up.
+flags choose. They never read as absent meanwhile. Writes that they had after the
+backup are gone. A key group goes back as a whole, so one that is only partly lost
+needs --survivors. No other key changes, and it is safe to repeat.
 
 Without --confirm it only checks the backup, and shows what it would restore.`,
 		Example: `  leasekeeper lost restore --addr 127.0.0.1:7001 /backups/sunday
   leasekeeper lost restore /backups/sunday --prefix east/ --confirm`,
 		Args: arguments(1, 1),
 	}
-	flags, confirm := addLossFlags(cmd)
-	mixed := cmd.Flags().Bool("mixed-moments", false, "restore part of a key group, whose other keys may be from a later moment, leave out the transactions that a partial backup cannot decide, or use a backup that version 0.1 made")
+	flags, confirm, survivors := addLossFlags(cmd)
+	mixed := cmd.Flags().Bool("mixed-moments", false, "leave out the transactions that a partial backup cannot decide, or use a backup that version 0.1 made")
 	foreign := cmd.Flags().Bool("other-cluster", false, "use a backup of a cluster that this one was not restored from")
 	explicit(cmd.Flags(), "mixed-moments", "other-cluster")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -202,7 +203,7 @@ Without --confirm it only checks the backup, and shows what it would restore.`,
 		if err != nil {
 			return err
 		}
-		lost, readable, err := findLost(cmd, flags.cluster)
+		lost, err := findLostGroups(cmd, flags.cluster)
 		if err != nil {
 			return err
 		}
@@ -223,29 +224,25 @@ Without --confirm it only checks the backup, and shows what it would restore.`,
 		known := source.Knows(left)
 		left = left.Minus(known)
 		result := refillResult{Restored: *confirm && known != nil, Backup: source.ID, Spans: append([]spanRow{}, newSpanRows(known.Spans()...)...), Left: newSpanRows(left.Spans()...)}
-		parted := partedAccounts{cluster: flags.cluster}
 		if result.Restored {
-			if *mixed {
-				parted = accountsPartedBy(known, flags.cluster)
-			} else if err := refuseMixed(cmd, source, known, opts); err != nil {
-				return fmt.Errorf("nothing was changed. %w", err)
+			if survivors.path == "" {
+				if err := refuseMixed(cmd, source, known, survivors, opts); err != nil {
+					return err
+				}
 			}
-			err = parted.suspend(cmd, func(heads [][]byte) error {
-				return source.RefillEdited(cmd.Context(), heads, ledger.SuspendedHead, opts)
-			})
-			if err == nil {
-				result.Keys, err = showCopying(cmd, "restored", func(p *backup.Progress) (int64, error) { return source.Refill(cmd.Context(), known, opts, p) })
-				result.Keys += int64(len(parted.lostHeads))
+			if err = survivors.take(cmd, known, opts); err == nil {
+				result.Keys, err = showCopying(cmd, "restored", func(p *backup.Progress) (int64, error) {
+					return source.Refill(cmd.Context(), known.WholeGroups(), opts, p)
+				})
 			}
 			if err != nil {
 				return errors.Join(err, errors.New("the keys that have not been restored are still lost: repeat the command"))
 			}
 		}
-		err = printResult(cmd, result, func(w io.Writer) { result.print(w, source.Manifest) })
-		if !*confirm || !*mixed {
-			return err
+		if survivors.path != "" || !result.Restored {
+			result.partedResult = survivors.result(known.PartedGroups())
 		}
-		return errors.Join(err, parted.reconcile(cmd, readable))
+		return printResult(cmd, result, func(w io.Writer) { result.print(w, source.Manifest) })
 	}
 	return cmd
 }
@@ -257,13 +254,12 @@ func refuseForeign(cmd *cobra.Command, source *backup.Verified, opts backup.Opti
 	return fmt.Errorf("the backup is of another cluster, %s: name a backup of this one or of the one that it was restored from, or add --other-cluster to use it all the same", safeLines(source.Cluster))
 }
 
-func refuseMixed(cmd *cobra.Command, source *backup.Verified, wanted *keys.Set, opts backup.Options) error {
-	span, err := source.Mixed(cmd.Context(), wanted, opts)
-	if span == nil {
+func refuseMixed(cmd *cobra.Command, source *backup.Verified, wanted *keys.Set, survivors *survivorsFile, opts backup.Options) error {
+	group, err := source.Mixed(cmd.Context(), wanted, opts)
+	if group == nil {
 		return err
 	}
-	return fmt.Errorf("%v has only part of a key group, whose other keys may be from a later moment than the backup's: "+
-		"add --mixed-moments to restore it all the same. If it is an account, that then takes no posts unless it adds up", *span)
+	return survivors.missing(*group)
 }
 
 func (r refillResult) print(w io.Writer, m *backup.Manifest) {
@@ -273,6 +269,7 @@ func (r refillResult) print(w io.Writer, m *backup.Manifest) {
 	for _, span := range r.Left {
 		fmt.Fprintf(w, "The backup lacks the keys in %v too, so they stay lost.\n", span)
 	}
+	r.partedResult.print(w, r.Restored)
 	switch source := fmt.Sprintf("%v, of cluster %s", newBackupResult(m, m.Cluster, m.Began), safeLines(m.Cluster)); {
 	case r.Restored:
 		fmt.Fprintf(w, "Restored %s from %s. Repeat any writes that they had after that.\n", count(r.Keys, "key"), source)

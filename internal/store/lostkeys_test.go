@@ -176,3 +176,37 @@ func TestAWriteThatWasRefusedForLostKeysCanBeRepeatedOnceTheyAreBack(t *testing.
 	c.result(holder.changeLoss("", "", false, "d")) // A late restore overwrites nothing.
 	holder.expectReads(map[string]string{"d": "1"})
 }
+
+func TestASurvivorIsDeletedOnlyOnceItIsHiddenAndSaved(t *testing.T) {
+	c, holder := newClusterFrom(t, replica.State{Applied: replica.Origin, Lost: keys.NewSet(keys.Prefix([]byte("{a}m")))}, func(*node) {}, voters(3)...)
+	for _, key := range []string{"{a}1", "{a}z", "{b}1"} {
+		c.result(holder.write(key, "kept"))
+	}
+	id := &api.RequestID{UnixMilli: c.now.Wall.UnixMilli(), Nonce: make([]byte, 16)}
+	take := func(group string, saved ...*api.KeyValue) []*api.KeyValue {
+		span := keys.Prefix([]byte(group))
+		in := &api.Import{Loss: &api.LossChange{Start: span.Start, End: span.End, Lost: true, TakeSurvivors: true}, Kvs: saved}
+		return c.result(holder.submit(id, &api.Op{Op: &api.Op_Import{Import: in}})).Kvs
+	}
+	if got := take("{b}"); len(got) > 0 {
+		t.Errorf("a sound group gave up %v", got)
+	}
+	survivors := take("{a}")
+	holder.expectReads(map[string]string{"{a}1": keysLost, "{a}2": keysLost, "{b}1": "kept"})
+	if len(survivors) != 2 || string(survivors[1].Value) != "kept" {
+		t.Fatalf("the survivors are %v", survivors)
+	}
+	if left := take("{a}", survivors[0]); len(left) != 1 || string(left[0].Key) != "{a}z" {
+		t.Errorf("after the first was saved, %v are left", left)
+	}
+	if got := c.outcome(holder.changeLoss("{a}", "{b", false)); got != "CODE_INVALID" {
+		t.Errorf("a release over a survivor got %s", got)
+	}
+	take("{a}", survivors[1])
+
+	// A copy of a step that arrives midway through a restore hides its keys again, and deletes none.
+	c.result(holder.changeLoss("{a}", "{a}2", false, "{a}1"))
+	if left := take("{a}", &api.KeyValue{Key: []byte("{a}1"), CreateRevision: 1, ModRevision: 1, Version: 1}); len(left) != 1 {
+		t.Errorf("after a late step, %v are left", left)
+	}
+}

@@ -6,7 +6,7 @@
 
 **Cause.** The note does not say which capture ended the hold.
 
-**Why it is open.** Posting the leg regardless would let one hold pay twice after an ordinary recovery. Counting the notes against the entries cannot be exact, since an entry does not say whether its account had the hold, and it would only keep the account suspended.
+**Why no mend could work.** Posting the leg regardless would let one hold pay twice after an ordinary recovery. Counting the notes against the entries cannot be exact, since an entry does not say whether its account had the hold, and it would only keep the account suspended.
 The error now names both causes. A post with the ID `settle-NAME` makes the books right.
 
-**Test.** `TestACaptureThatHasLeftOnlyTheEndOfItsHoldIsPostedAgain` in `ledger` is marked `capture-outlived-by-its-note`. It fails if the transfer is not listed, or if that post does not settle it.
+**Fix.** Key groups are now [restored only whole](../whole-groups.md), so no account has keys of two moments. The marked test built that mixture by hand, and went with the suspensions.

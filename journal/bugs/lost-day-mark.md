@@ -6,8 +6,8 @@
 
 **Cause.** Only `today` says that a mark was made, and it names only the latest.
 
-**Why it is open.** The account then has exactly the keys of one that committed those entries on the first day and nothing on the second. So no check of the keys can tell them apart.
+**Why no mend could work.** The account then has exactly the keys of one that committed those entries on the first day and nothing on the second. So no check of the keys can tell them apart.
 Marks would have to be counted or chained, and programs of 0.3 write them too. The other way is to stop every account with such entries whose lost span touches its marks, but nobody could then say where the day began.
 It takes a lost span that ends between two marks which were both made after the backup, or a release of some marks.
 
-**Test.** `TestALostMarkIsNoticedThoughALaterDayHasOne` is marked `lost-day-mark`. It fails if the loss of the latest mark goes unnoticed.
+**Fix.** Key groups are now [restored only whole](../whole-groups.md), so no account has keys of two moments. The marked test built that mixture by hand, and went with the suspensions.

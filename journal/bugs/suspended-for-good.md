@@ -6,6 +6,6 @@
 
 **Cause.** Entries, IDs and notes from two moments contradict each other, and what is lost cannot be worked out from the rest.
 
-**Why it is open.** `lost restore` changes only keys that are lost, so it cannot take the whole group back to the backup. Deleting the account would let its old posts apply again. A trial balance that left it out would be wrong.
+**Why no mend could work.** `lost restore` changes only keys that are lost, so it cannot take the whole group back to the backup. Deleting the account would let its old posts apply again. A trial balance that left it out would be wrong.
 
-**Test.** `TestAnAccountWhoseHoldsAreInDoubtIsOfferedNoHead` in `ledger` is marked `suspended-for-good`. It fails if the error offers a head, or if the hold pays again.
+**Fix.** Key groups are now [restored only whole](../whole-groups.md), so no account has keys of two moments. The marked test built that mixture by hand, and went with the suspensions.

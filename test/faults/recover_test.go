@@ -455,7 +455,7 @@ func TestARangeThatIsDamagedOnEveryReplicaLosesOnlyThoseKeys(t *testing.T) {
 	if _, err := kv.Get(c.ctx, doomed); !errors.Is(err, client.ErrKeysLost) {
 		t.Errorf("reading the damaged key gave %v", err)
 	}
-	must(c.runCLI("lost", "restore", saved, "--mixed-moments", "--confirm"))(t)
+	must(c.runCLI("lost", "restore", saved, "--survivors", filepath.Join(t.TempDir(), "survivors"), "--confirm"))(t)
 	if !bytes.Equal(must(kv.Get(c.ctx, doomed))(t).Value, values[doomed]) {
 		t.Errorf("%s was not restored", doomed)
 	}

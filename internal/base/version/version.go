@@ -45,6 +45,8 @@ const (
 	LedgerOps
 	// ShortTimeouts lets a busy node ask for timeouts and promises of under 250 ms.
 	ShortTimeouts
+	// WholeGroups lets the surviving keys of a partly lost key group be taken out.
+	WholeGroups
 )
 
 var features = [...]struct {
@@ -54,6 +56,7 @@ var features = [...]struct {
 	unset:         {"an unnamed feature", Latest},
 	LedgerOps:     {"the ledger's own operations", V5},
 	ShortTimeouts: {"short timeouts", V5},
+	WholeGroups:   {"saving the survivors of a key group", V5},
 }
 
 func (f Feature) String() string { return features[f].name }

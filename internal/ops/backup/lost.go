@@ -7,9 +7,11 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
@@ -35,12 +37,16 @@ func (s *Service) ChangeLoss(ctx context.Context, req *api.Import) (*api.ChangeL
 	if err := s.refuseOldCommand(ctx, codes.FailedPrecondition); err != nil && !req.GetLoss().GetLost() {
 		return nil, err
 	}
+	if err := s.node.Version.Require(version.WholeGroups); err != nil && req.GetLoss().GetTakeSurvivors() {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	restoring := req.GetLoss().GetLost() && !req.Loss.TakeSurvivors
 	switch rules := s.node.Members.View().Rules; {
 	case req.GetLoss() == nil:
 		return nil, status.Error(codes.InvalidArgument, "the request names no span")
-	case rules.Restore.Unfinished && !req.Loss.Lost:
+	case rules.Restore.Unfinished && !restoring:
 		return nil, status.Error(codes.FailedPrecondition, "the cluster holds only part of a backup: finish that restore first")
-	case rules.Version > 0 && !rules.Restore.Unfinished && req.Loss.Lost:
+	case rules.Version > 0 && !rules.Restore.Unfinished && restoring:
 		return nil, status.Error(codes.FailedPrecondition, "the cluster is not being restored, or another restore has just finished it")
 	}
 	resp := &api.ChangeLossResponse{}
@@ -49,10 +55,11 @@ func (s *Service) ChangeLoss(ctx context.Context, req *api.Import) (*api.ChangeL
 		if err != nil {
 			return nil, err
 		}
-		if resp.Stored += result.Number; len(result.Resume) == 0 {
+		if resp.Stored, resp.Survivors = resp.Stored+result.Number, result.Kvs; len(result.Resume) == 0 || len(result.Kvs) > 0 {
 			return resp, nil
 		}
-		next := &api.LossChange{Start: result.Resume, End: req.Loss.End, Lost: req.Loss.Lost, IdsBeforeUnixNanos: req.Loss.IdsBeforeUnixNanos}
+		next := proto.CloneOf(req.Loss)
+		next.Start = result.Resume
 		done := func(kv *api.KeyValue) bool { return !batch.LossSpan(next).Contains(kv.Key) }
 		rest = &api.Import{Loss: next, Kvs: slices.DeleteFunc(slices.Clone(rest.Kvs), done)}
 	}
@@ -96,5 +103,33 @@ func Release(ctx context.Context, spans []keys.Span, opts Options, progress *Pro
 	return c.changeEach(ctx, spans, false, progress)
 }
 
-// Knows returns those of the given keys that the backup has, or shows to have been absent.
-func (v *Verified) Knows(set *keys.Set) *keys.Set { return set.Minus(v.Lost()) }
+// Knows returns those of the given keys whose whole groups the backup has, or shows to have been absent.
+func (v *Verified) Knows(set *keys.Set) *keys.Set { return set.Minus(v.Lost().WholeGroups()) }
+
+// TakeSurvivors makes the whole key groups of the given lost keys lost, and deletes the keys that they still have.
+// It deletes only what save has returned nil for. It is safe to repeat, and may then save some keys again.
+func TakeSurvivors(ctx context.Context, lost *keys.Set, save func([]*api.KeyValue) error, opts Options) error {
+	c := newCluster(opts)
+	defer c.conns.Close()
+	if _, err := c.describe(ctx, anyDescription()); err != nil {
+		return err
+	}
+	// An interrupted call leaves a group wholly lost, with some survivors in it.
+	for _, span := range slices.Concat(lost.PartedGroups(), lost.Spans()) {
+		req := &api.Import{Loss: &api.LossChange{Start: span.Start, End: span.End, Lost: true, TakeSurvivors: true}}
+		for more := true; more; more = len(req.Kvs) > 0 {
+			resp, err := call(ctx, c, c.anywhere, api.BackupClient.ChangeLoss, req)
+			if err == nil && len(resp.Survivors) > 0 {
+				err = save(resp.Survivors)
+			}
+			if err != nil {
+				return fmt.Errorf("the surviving keys in %v: %w", span, err)
+			}
+			req.Kvs = resp.Survivors
+			for _, kv := range req.Kvs {
+				kv.Value = nil
+			}
+		}
+	}
+	return nil
+}

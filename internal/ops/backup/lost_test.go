@@ -127,7 +127,7 @@ func TestTheGapOfAPartialBackupStaysLostUntilItIsRestoredOrReleased(t *testing.T
 		c.expectLostOnEveryAPI(t, shops[2])
 		c.lost(0, `"released":true`, "release", "--prefix", "east/{00000003}", "--confirm", "--json")
 		must(ledger.New(c.dial()).Post(ctx, shops[2], ledger.Posting{ID: "later", Amount: 5}))(t)
-		c.expectNoEntryOverwritten(t, earlier, whole)
+		c.expectGroupsOfOneMoment(t, earlier, whole)
 		c.expect(0, "which the cluster had lost", "backup", again)
 	})
 
@@ -142,7 +142,7 @@ func TestTheGapOfAPartialBackupStaysLostUntilItIsRestoredOrReleased(t *testing.T
 		c.lost(0, "so they stay lost", "restore", again)
 		c.lost(1, "add --other-cluster", "restore", whole)
 		c.lost(0, "so they stay lost", "restore", "--other-cluster", partial, "--confirm")
-		c.lost(1, "add --mixed-moments", "restore", "--other-cluster", whole, "--prefix", "east/{00000001}/", "--confirm")
+		c.lost(2, "choose all of it", "restore", "--other-cluster", whole, "--prefix", "east/{00000001}/", "--confirm")
 		c.lost(0, "Nothing was changed", "restore", "--other-cluster", whole)
 		c.expectLostOnEveryAPI(t, shops[0])
 
@@ -150,7 +150,7 @@ func TestTheGapOfAPartialBackupStaysLostUntilItIsRestoredOrReleased(t *testing.T
 		head := keys.NewSet(keys.Span{Start: []byte("east/"), End: []byte("east/{00000001~big}/4")})
 		must(must(backup.Verify(ctx, whole, checking, new(backup.Progress)))(t).Refill(ctx, head, c.options(), new(backup.Progress)))(t)
 		c.expect(0, "", "put", "east/{00000001~big}/0-later", "1")
-		c.lost(1, "add --mixed-moments", "restore", "--other-cluster", whole, "--confirm")
+		c.lost(1, "add --survivors", "restore", "--other-cluster", whole, "--confirm")
 		c.expect(0, "", "delete", "east/{00000001~big}/0-later")
 
 		c.lost(0, "Restored", "restore", "--other-cluster", whole, "--confirm")

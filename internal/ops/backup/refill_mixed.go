@@ -19,7 +19,7 @@ import (
 
 var errAlsoLost = errors.New("some of the keys are lost")
 
-// Mixed returns the first of the wanted spans whose Refill could leave a key group with keys of two moments, or nil.
+// Mixed returns the first key group that a Refill of the wanted keys could leave with keys of two moments, or nil.
 // A span may start inside a group whose earlier keys are just as in the backup, as an interrupted Refill leaves them.
 func (v *Verified) Mixed(ctx context.Context, wanted *keys.Set, opts Options) (*keys.Span, error) {
 	r, err := v.newRefiller(ctx, opts, newMeter(0, new(Progress)))
@@ -28,14 +28,16 @@ func (v *Verified) Mixed(ctx context.Context, wanted *keys.Set, opts Options) (*
 	}
 	defer r.conns.Close()
 	for _, span := range wanted.Spans() {
-		head, whole := keys.Span{Start: keys.Group(span.Start), End: span.Start}, bytes.Equal(keys.Group(span.End), span.End)
-		if whole && !bytes.Equal(head.Start, head.End) {
-			if whole, err = r.isRefilled(ctx, head); err != nil {
-				return nil, err
+		for _, group := range keys.NewSet(span).PartedGroups() {
+			refilled := false
+			if group.Contains(span.Start) && !group.Contains(span.End) {
+				refilled, err = r.isRefilled(ctx, keys.Span{Start: group.Start, End: span.Start})
 			}
-		}
-		if !whole {
-			return &span, nil
+			if err != nil {
+				return nil, err
+			} else if !refilled {
+				return &group, nil
+			}
 		}
 	}
 	return nil, nil

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
@@ -31,6 +32,7 @@ type Node struct {
 	Members *membership.Tracker
 	Store   *store.Store
 	Do      system.Do
+	Version *version.Gate
 	// Dir is the data directory, whose free space limits how long pins are kept.
 	FS     vfs.FS
 	Dir    string

@@ -71,7 +71,9 @@ func (c *checker) lossChange(in *api.Import) error {
 	switch {
 	case empty(span):
 		return fmt.Errorf("the span %v has no keys", span)
-	case in.Loss.Lost && len(in.Kvs) > 0:
+	case in.Loss.TakeSurvivors && !in.Loss.Lost:
+		return errors.New("an import that takes survivors cannot end a loss")
+	case in.Loss.Lost && !in.Loss.TakeSurvivors && len(in.Kvs) > 0:
 		return errors.New("an import that marks keys as lost cannot store any")
 	case len(in.Kvs) > 0:
 		if err := c.imported(in.Kvs); err != nil {
@@ -81,6 +83,6 @@ func (c *checker) lossChange(in *api.Import) error {
 			return fmt.Errorf("the imported keys must be in %v", span)
 		}
 	}
-	c.shape = Shape{Key: span.Start, Writes: true, Grows: len(in.Kvs) > 0}
+	c.shape = Shape{Key: span.Start, Writes: true, Grows: len(in.Kvs) > 0 && !in.Loss.Lost}
 	return nil
 }

@@ -27,7 +27,9 @@ type Claim struct {
 // at the given time. It reports false for a request that no lock holds up.
 func ClaimOf(req *api.Request, shape batch.Shape, nowUnixMilli int64) (Claim, bool) {
 	b := req.Batch
-	if batch.Resolves(b) || batch.Imported(b) != nil || b.IgnoreLocks && !shape.Writes || len(shape.Key) == 0 && !shape.Spans {
+	// A part that has voted must find its keys when it commits, so survivors are taken only between parts.
+	imports := batch.Imported(b) != nil && !batch.Imported(b).Loss.GetTakeSurvivors()
+	if batch.Resolves(b) || imports || b.IgnoreLocks && !shape.Writes || len(shape.Key) == 0 && !shape.Spans {
 		return Claim{}, false
 	}
 	if step := batch.StepOf(b); step != nil {
