@@ -24,11 +24,21 @@ var errUnreadable = fmt.Errorf("%w: the node's answer cannot be read", client.Er
 
 // do runs op, which is about m, and returns its result and that of the batch.
 func (l *Ledger) do(ctx context.Context, m Merchant, op *api.LedgerOp) (*client.OpResult, client.Result, error) {
+	result, err := l.kv.Do(ctx, m.batchOf(ctx, op))
+	return outcomeOf(op, result, err)
+}
+
+// batchOf addresses op to m, for a call that ends with ctx.
+func (m Merchant) batchOf(ctx context.Context, op *api.LedgerOp) client.Batch {
 	op.Account = m.group()
 	if deadline, set := ctx.Deadline(); set && account.MayTakeMore(op) {
 		op.TimeoutMillis = uint32(min(max(time.Until(deadline).Milliseconds(), 1), math.MaxUint32))
 	}
-	result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Ledger(op)}})
+	return client.Batch{Then: []client.Op{client.Ledger(op)}}
+}
+
+// outcomeOf takes what the batch of op has returned, and returns it as do does.
+func outcomeOf(op *api.LedgerOp, result client.Result, err error) (*client.OpResult, client.Result, error) {
 	switch {
 	case err != nil:
 		return nil, result, failureOf(op, err)
@@ -159,11 +169,7 @@ func (s *submission) waveLength() int {
 
 // send answers a first part of wave, and clears the obstacle that stops the rest.
 func (s *submission) send(ctx context.Context, wave []submitted) error {
-	l, m := s.l, s.m
-	call := &api.Posts{BeforeRevision: s.before}
-	if !l.delegates() {
-		call.Upkeep = &api.Upkeep{Copied: l.rounds.get(m), HoldsEnded: s.ended}
-	}
+	call := s.newCall()
 	if call.Upkeep.GetCopied() > 0 {
 		if s.ordered && s.began == nil {
 			if err := s.begin(ctx); err != nil {
@@ -178,6 +184,25 @@ func (s *submission) send(ctx context.Context, wave []submitted) error {
 			return nil
 		}
 	}
+	found, result, err := s.l.do(ctx, s.m, s.operation(call, wave))
+	stopped, err := s.take(call, wave, found, result, err)
+	if stopped == nil {
+		return err
+	}
+	return s.clear(ctx, stopped, wave[len(stopped.Answers)])
+}
+
+// newCall returns the next request, without its posts.
+func (s *submission) newCall() *api.Posts {
+	call := &api.Posts{BeforeRevision: s.before}
+	if !s.l.delegates() {
+		call.Upkeep = &api.Upkeep{Copied: s.l.rounds.get(s.m), HoldsEnded: s.ended}
+	}
+	return call
+}
+
+// operation completes call with the posts of wave.
+func (s *submission) operation(call *api.Posts, wave []submitted) *api.LedgerOp {
 	if s.began != nil && s.before == 0 {
 		call.BeforeRevision = s.revision + recoveryLeap
 	}
@@ -185,7 +210,12 @@ func (s *submission) send(ctx context.Context, wave []submitted) error {
 	for i, p := range wave {
 		call.Posts[i] = p.Post
 	}
-	found, result, err := l.do(ctx, m, &api.LedgerOp{Call: &api.LedgerOp_Posts{Posts: call}})
+	return &api.LedgerOp{Call: &api.LedgerOp_Posts{Posts: call}}
+}
+
+// take gives wave the answers that call has brought. It returns the holder's reply if that tells of an obstacle.
+func (s *submission) take(call *api.Posts, wave []submitted, found *client.OpResult, result client.Result, err error) (stopped *api.Posted, _ error) {
+	l, m := s.l, s.m
 	posted := found.GetPosted()
 	if err == nil && (posted == nil || len(posted.Answers) > len(wave) || (len(posted.Answers) == len(wave)) != (posted.Obstacle == api.Obstacle_OBSTACLE_NONE)) {
 		err = errUnreadable
@@ -195,7 +225,7 @@ func (s *submission) send(ctx context.Context, wave []submitted) error {
 		err = s.saw(result)
 	}
 	if s.elsewhere = false; err != nil {
-		return err
+		return nil, err
 	}
 	l.holding.set(m, posted.Holding)
 	if s.added += posted.Added; call.Upkeep != nil {
@@ -206,9 +236,9 @@ func (s *submission) send(ctx context.Context, wave []submitted) error {
 		*wave[i].into = firstAnswerOf(answer)
 	}
 	if len(posted.Answers) == len(wave) {
-		return nil
+		return nil, nil
 	}
-	return s.clear(ctx, posted, wave[len(posted.Answers)])
+	return posted, nil
 }
 
 func firstAnswerOf(a *api.FirstAnswer) firstAnswer {

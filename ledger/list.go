@@ -18,16 +18,27 @@ func (l *Ledger) List(ctx context.Context, m Merchant, limit int) ([]Entry, erro
 
 // ListWithin is List, and also stops at the entry that brings the IDs and data to maxBytes.
 func (l *Ledger) ListWithin(ctx context.Context, m Merchant, limit, maxBytes int) ([]Entry, error) {
-	if limit < 1 || limit > MaxList {
-		return nil, fmt.Errorf("%w: a list has 1 to %d entries, not %d", ErrInvalid, MaxList, limit)
-	}
-	if err := m.check(); err != nil {
+	if err := m.checkList(limit); err != nil {
 		return nil, err
 	}
 	// The first read decides which entry is the newest, and that entry is never archived. Entries
 	// never change, so it does not matter when the older ones are read, or where they come from.
 	list := l.newListing(m, limit, maxBytes)
-	err := list.shareNewest(ctx)
+	if err := list.shareNewest(ctx); err != nil {
+		return nil, err
+	}
+	return list.readOlder(ctx)
+}
+
+func (m Merchant) checkList(limit int) error {
+	if limit < 1 || limit > MaxList {
+		return fmt.Errorf("%w: a list has 1 to %d entries, not %d", ErrInvalid, MaxList, limit)
+	}
+	return m.check()
+}
+
+// readOlder completes a list that has had its first read, and returns it.
+func (list *listing) readOlder(ctx context.Context) (_ []Entry, err error) {
 	for err == nil && list.moreInGroup && !list.complete() {
 		err = list.readGroup(ctx)
 	}
@@ -50,6 +61,8 @@ type listing struct {
 	next    int64
 	// moreInGroup means that the key group may have entries which are older than those read.
 	moreInGroup bool
+	// readOnly means that nobody will change the entries, so they may share memory with the cache and with other lists.
+	readOnly bool
 }
 
 func (l *Ledger) newListing(m Merchant, limit, maxBytes int) *listing {
@@ -74,25 +87,40 @@ func (list *listing) readLive(ctx context.Context, first, last int64) (*client.O
 		}
 		return found[0], nil
 	}
-	read := &api.ReadEntries{First: first, Last: last, Limit: uint32(list.rest().MaxKeys)}
-	found, result, err := list.l.do(ctx, list.m, &api.LedgerOp{Call: &api.LedgerOp_Entries{Entries: read}})
+	found, result, err := list.l.do(ctx, list.m, list.operation(first, last))
 	if err != nil {
 		return nil, err
 	}
 	return found, list.saw(result)
 }
 
-// readNewest makes the first read. If the cache has enough entries for the whole list, the read
-// stops at the newest of them.
+// operation asks the holder for what readLive reads.
+func (list *listing) operation(first, last int64) *api.LedgerOp {
+	read := &api.ReadEntries{First: first, Last: last, Limit: uint32(list.rest().MaxKeys)}
+	return &api.LedgerOp{Call: &api.LedgerOp_Entries{Entries: read}}
+}
+
+// readNewest makes the first read.
 func (list *listing) readNewest(ctx context.Context) error {
-	cached, first := list.l.lists.get(list.m), int64(1)
-	if cached.canFill(list.limit) {
-		first = cached.newest().Seq
-	}
+	cached, first := list.planNewest()
 	found, err := list.readLive(ctx, first, maxSeq)
 	if err != nil {
 		return err
 	}
+	return list.addNewest(found, cached, first)
+}
+
+// planNewest returns the entry at which the first read may stop. If the cache has enough entries
+// for the whole list, that is the newest of them.
+func (list *listing) planNewest() (cached cachedRun, first int64) {
+	if cached = list.l.lists.get(list.m); cached.canFill(list.limit) {
+		return cached, cached.newest().Seq
+	}
+	return cached, 1
+}
+
+// addNewest takes what the first read has found.
+func (list *listing) addNewest(found *client.OpResult, cached cachedRun, first int64) error {
 	if err := list.addStored(found.Kvs); err != nil {
 		return err
 	}
@@ -163,7 +191,9 @@ func (list *listing) addCached(run cachedRun) {
 			list.add(e)
 		}
 	}
-	unshareData(list.entries[before:])
+	if !list.readOnly {
+		unshareData(list.entries[before:])
+	}
 }
 
 func (list *listing) add(e Entry) {

@@ -34,6 +34,8 @@ type sharedRead struct {
 	// done is closed once found is final. That is nil if the read failed.
 	done  chan struct{}
 	found *listing
+	// then has what is to run after that, for lists with no goroutine to wait. It is guarded by sharedReads.mu.
+	then []func()
 }
 
 // sharedReads has the latest unanswered read of each merchant, and counts them all. It is safe for concurrent use.
@@ -48,18 +50,12 @@ type sharedReads struct {
 func (s *sharedReads) join(ctx context.Context, m Merchant, limit int) (_ *sharedRead, mustSend bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	earlier := s.latest[m]
-	if earlier != nil && !earlier.sent {
-		earlier.limit, earlier.joined = max(earlier.limit, limit), earlier.joined+1
-		return earlier, false
+	read, earlier, mustSend := s.enter(m, limit)
+	if !mustSend {
+		return read, false
 	}
-	if s.latest == nil {
-		s.latest, s.unanswered = map[Merchant]*sharedRead{}, map[Merchant]int{}
-	}
-	read := &sharedRead{limit: limit, done: make(chan struct{})}
-	s.latest[m] = read
-	if s.unanswered[m]++; earlier != nil {
-		pause := gatherFor * time.Duration(1+(s.unanswered[m]-1)/usualReads)
+	if earlier != nil {
+		pause := s.pause(m)
 		s.mu.Unlock()
 		earlier.wait(ctx, pause)
 		s.mu.Lock()
@@ -68,9 +64,29 @@ func (s *sharedReads) join(ctx context.Context, m Merchant, limit int) (_ *share
 	return read, true
 }
 
+// enter is join without the wait, under s.mu. It also returns the read to wait for, if there is one.
+func (s *sharedReads) enter(m Merchant, limit int) (read, earlier *sharedRead, mustSend bool) {
+	earlier = s.latest[m]
+	if earlier != nil && !earlier.sent {
+		earlier.limit, earlier.joined = max(earlier.limit, limit), earlier.joined+1
+		return earlier, nil, false
+	}
+	if s.latest == nil {
+		s.latest, s.unanswered = map[Merchant]*sharedRead{}, map[Merchant]int{}
+	}
+	read = &sharedRead{limit: limit, done: make(chan struct{})}
+	s.latest[m] = read
+	s.unanswered[m]++
+	return read, earlier, true
+}
+
+// pause returns the longest that m's latest read waits for the one before it. s.mu is held.
+func (s *sharedReads) pause(m Merchant) time.Duration {
+	return gatherFor * time.Duration(1+(s.unanswered[m]-1)/usualReads)
+}
+
 func (s *sharedReads) finish(m Merchant, read *sharedRead) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	if s.latest[m] == read {
 		delete(s.latest, m)
 	}
@@ -78,6 +94,10 @@ func (s *sharedReads) finish(m Merchant, read *sharedRead) {
 		delete(s.unanswered, m)
 	}
 	close(read.done)
+	s.mu.Unlock()
+	for _, next := range read.then {
+		next()
+	}
 }
 
 // wait returns what the read found, or nil if it fails or takes too long.
@@ -140,6 +160,7 @@ func (list *listing) sendShared(ctx context.Context, read *sharedRead) error {
 		return list.readNewest(ctx)
 	}
 	longest := list.l.newListing(list.m, read.limit, math.MaxInt)
+	longest.readOnly = true
 	if err := longest.readNewest(ctx); err != nil {
 		return err
 	}
@@ -152,6 +173,12 @@ func (list *listing) sendShared(ctx context.Context, read *sharedRead) error {
 func (list *listing) copyFrom(other *listing) {
 	list.history, list.moreInGroup = other.history, other.moreInGroup
 	if len(other.entries) == 0 {
+		return
+	}
+	if list.readOnly {
+		// Such a list has no limit in bytes.
+		n := min(list.limit, len(other.entries))
+		list.entries, list.next = other.entries[:n:n], other.entries[n-1].Seq-1
 		return
 	}
 	list.entries = make([]Entry, 0, min(list.limit, len(other.entries)))

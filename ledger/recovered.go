@@ -44,6 +44,11 @@ func (c checkpoint) covers(result client.Result) bool {
 	return checkpoint(result.LeaseSequence) < c+recoveryLeap
 }
 
+// rulesOut reports whether the result of getting an archived record shows, as of c, that there is none.
+func (c checkpoint) rulesOut(result client.Result) bool {
+	return len(result.Ops[0].Kvs) == 0 && c.covers(result)
+}
+
 // eraOf returns a number that changes whenever the range that gave a result is rebuilt, and seldom otherwise.
 func eraOf(result client.Result) uint64 {
 	return cmp.Or(result.RecoveryEpoch, result.LeaseSequence/recoveryLeap)
@@ -77,7 +82,7 @@ func (l *Ledger) archivedRecord(ctx context.Context, m Merchant, id string) (*cl
 		}
 		// A missing record rests on the archive alone, and one that is there on the group too.
 		found := result.Ops[0].Kvs
-		if len(found) > 0 || !before.covers(result) {
+		if !before.rulesOut(result) {
 			if now, err := l.checkedSince(ctx, m, result); err != nil {
 				return nil, 0, err
 			} else if now != before {
