@@ -72,13 +72,7 @@ func (as *accounts) startAt(m ledger.Merchant, p point) {
 	s.resting[m.Number] = resting{bounds{seen: true, latest: p, minStart: p.place, maxStart: p.place}, postings{untouched: true}}
 }
 
-// use calls do with m's account, which others may be using too.
-func (as *accounts) use(m ledger.Merchant, do func(*account) error) error {
-	a := as.acquire(m)
-	defer as.release(a)
-	return do(a)
-}
-
+// acquire returns m's account, which others may be using too. The caller must release it.
 func (as *accounts) acquire(m ledger.Merchant) *account {
 	s := as.lock(m.Number)
 	defer s.mu.Unlock()

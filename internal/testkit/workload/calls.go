@@ -37,64 +37,81 @@ var lowFloor, highFloor int64 = math.MinInt64 / 2, math.MaxInt64 / 2
 // caller makes calls and judges their answers.
 type caller struct {
 	ledger Ledger
-	id     runID
-	saved  *savedPosts
+	// starters are the same ledger, for the traffic. If waits is set, they return only with the answer.
+	starters starters
+	waits    bool
+	id       runID
+	saved    *savedPosts
 	// market is nil, and the rest is unused, unless the profile has payments.
 	market   *market
 	cfg      Config
 	accounts *accounts
 }
 
-func (c *caller) call(ctx context.Context, a *account, act action, limit int) error {
+// waitsFor reports whether call returns only when the action has ended.
+func (c *caller) waitsFor(act action) bool { return c.waits || c.market != nil && act.writes() }
+
+// call tells done of the action's end.
+func (c *caller) call(ctx context.Context, a *account, act action, limit int, done func(error)) {
 	switch act {
 	case readBalance:
-		return c.read(a, func() (point, error) {
-			balance, err := c.ledger.Balance(ctx, a.merchant)
-			return point{place: unplaced, balance: balance}, err
+		x := c.beginRead(a)
+		c.starters.pick().StartBalance(ctx, a.merchant, func(balance int64, err error) {
+			done(c.endRead(a, x, point{place: unplaced, balance: balance}, err))
 		})
 	case readList:
-		return c.read(a, func() (point, error) { return c.list(ctx, a.merchant, limit) })
+		x := c.beginRead(a)
+		c.starters.pick().StartList(ctx, a.merchant, limit, func(entries []ledger.Entry, err error) {
+			var shown point
+			if err == nil {
+				shown, err = newestOf(entries, a.merchant, limit)
+			}
+			done(c.endRead(a, x, shown, err))
+		})
 	case postBelowFloor:
-		return c.postDeclined(ctx, a)
+		c.postDeclined(ctx, a, done)
 	case postRepeat, postConflict:
-		return c.postAgain(ctx, a, act)
+		c.postAgain(ctx, a, act, done)
+	default:
+		c.postNew(ctx, a, act, done)
 	}
-	return c.postNew(ctx, a, act)
 }
 
-// read judges the balance that fetch finds. Its place is the number of the latest entry, or unplaced.
-func (c *caller) read(a *account, fetch func() (point, error)) error {
+// beginRead notes that a read is about to be sent.
+func (c *caller) beginRead(a *account) *exchange {
+	x := new(exchange)
 	if c.market != nil {
-		x := new(exchange)
 		a.begin(x)
-		shown, err := fetch()
+		return x
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.history.begin(&x.request)
+	return x
+}
+
+// endRead judges the balance that a read has shown. Its place is the number of the latest entry, or unplaced.
+func (c *caller) endRead(a *account, x *exchange, shown point, err error) error {
+	if c.market != nil {
 		if err != nil {
 			return errors.Join(a.end(x, nil), err)
 		}
 		return a.end(x, new(shown))
 	}
-	var r request
-	a.mu.Lock()
-	a.history.begin(&r)
-	a.mu.Unlock()
-
-	shown, err := fetch()
-
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	defer a.history.end(&r)
+	defer a.history.end(&x.request)
 	if err != nil {
 		return err
 	}
-	return wrongIf(a.history.read(&r, shown.balance))
+	return wrongIf(a.history.read(&x.request, shown.balance))
 }
 
-// list returns the balance after the newest entry, having checked that the
+// newestOf returns the balance after a list's newest entry, having checked that the
 // entries are an unbroken chain that ends there.
-func (c *caller) list(ctx context.Context, m ledger.Merchant, limit int) (point, error) {
-	entries, err := c.ledger.List(ctx, m, limit)
-	if err != nil || len(entries) == 0 {
-		return point{}, err
+func newestOf(entries []ledger.Entry, m ledger.Merchant, limit int) (point, error) {
+	if len(entries) == 0 {
+		return point{}, nil
 	}
 	seq, balance := entries[0].Seq, entries[0].Balance
 	if int64(len(entries)) != min(int64(limit), seq) {
@@ -121,31 +138,36 @@ func (a *account) unusedID() uint32 {
 	return a.issued
 }
 
-func (c *caller) postNew(ctx context.Context, a *account, act action) error {
+func (c *caller) postNew(ctx context.Context, a *account, act action, done func(error)) {
 	var floor *int64
 	if act == postAboveFloor {
 		floor = &lowFloor
 	}
 	if c.market != nil {
-		return c.payNew(ctx, a, floor)
+		done(c.payNew(ctx, a, floor))
+		return
 	}
-	var r request
+	r := new(request)
 	a.mu.Lock()
 	n := a.unusedID()
-	a.history.begin(&r)
+	a.history.begin(r)
 	a.history.sent++
 	a.mu.Unlock()
 
 	p := c.id.posting(a.merchant, n)
 	p.Floor = floor
-	receipt, err := c.ledger.Post(ctx, a.merchant, p)
+	c.starters.pick().StartPost(ctx, a.merchant, p, func(receipt ledger.Receipt, err error) { done(c.endPost(a, r, n, p, receipt, err)) })
+}
+
+// endPost judges the answer to p, which is the account's nth post and is new.
+func (c *caller) endPost(a *account, r *request, n uint32, p ledger.Posting, receipt ledger.Receipt, err error) error {
 	if err == nil {
 		c.saved.add(a.merchant, p.ID, receipt)
 	}
 
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	defer a.history.end(&r)
+	defer a.history.end(r)
 	switch {
 	case refused(err):
 		return wrong("new post %q was refused: %w", p.ID, err)
@@ -159,7 +181,7 @@ func (c *caller) postNew(ctx context.Context, a *account, act action) error {
 	}
 	a.posts.add(p.ID, receipt.Seq, receipt.Balance)
 	a.offerSample(n, receipt)
-	return wrongIf(a.history.posted(&r, p.Amount, receipt.Balance))
+	return wrongIf(a.history.posted(r, p.Amount, receipt.Balance))
 }
 
 // offerSample may keep a post that has just been counted, to be repeated. a.mu is held.
@@ -171,17 +193,17 @@ func (a *account) offerSample(n uint32, receipt ledger.Receipt) {
 }
 
 // send sends m's nth post or payment, with other content if altered, where no new entry is expected.
-func (c *caller) send(ctx context.Context, m ledger.Merchant, n uint32, floor *int64, altered bool) (id string, _ ledger.Receipt, _ error) {
+func (c *caller) send(ctx context.Context, m ledger.Merchant, n uint32, floor *int64, altered bool, done func(id string, _ ledger.Receipt, _ error)) {
 	if c.market != nil {
 		receipt, err := c.payAgain(ctx, m, n, floor, altered)
-		return c.id.nth(n, m.Number), receipt, err
+		done(c.id.nth(n, m.Number), receipt, err)
+		return
 	}
 	p := c.id.posting(m, n)
 	if p.Floor = floor; altered {
 		p.Data = p.Data[1:]
 	}
-	receipt, err := c.ledger.Post(ctx, m, p)
-	return p.ID, receipt, err
+	c.starters.pick().StartPost(ctx, m, p, func(receipt ledger.Receipt, err error) { done(p.ID, receipt, err) })
 }
 
 func refused(err error) bool {
@@ -194,44 +216,51 @@ func turnedAway(err error) bool {
 	return errors.Is(err, client.ErrOverloaded) || errors.Is(err, client.ErrUnavailable)
 }
 
-func (c *caller) postDeclined(ctx context.Context, a *account) error {
+func (c *caller) postDeclined(ctx context.Context, a *account, done func(error)) {
 	a.mu.Lock()
 	n := a.unusedID()
 	a.mu.Unlock()
 
-	if id, _, err := c.send(ctx, a.merchant, n, &highFloor, false); !errors.Is(err, ledger.ErrDeclined) {
-		return unexpected(err, "post %q would break its floor and was not declined", id)
-	}
-	a.mu.Lock()
-	a.declined = n
-	a.mu.Unlock()
-	return nil
+	c.send(ctx, a.merchant, n, &highFloor, false, func(id string, _ ledger.Receipt, err error) {
+		if !errors.Is(err, ledger.ErrDeclined) {
+			done(unexpected(err, "post %q would break its floor and was not declined", id))
+			return
+		}
+		a.mu.Lock()
+		a.declined = n
+		a.mu.Unlock()
+		done(nil)
+	})
 }
 
 // postAgain sends an answered post's ID again, or a new post if there is none yet.
-func (c *caller) postAgain(ctx context.Context, a *account, act action) error {
+func (c *caller) postAgain(ctx context.Context, a *account, act action, done func(error)) {
 	a.mu.Lock()
 	n, want, declined := cmp.Or(a.declined, a.sample), a.receipt, a.declined != 0
 	a.declined = 0
 	a.mu.Unlock()
 	if n == 0 {
-		return c.postNew(ctx, a, postNew)
+		c.postNew(ctx, a, postNew, done)
+		return
 	}
 
 	want.Repeat = true
-	switch id, got, err := c.send(ctx, a.merchant, n, nil, act == postConflict); {
-	case act == postConflict:
-		if !errors.Is(err, ledger.ErrConflict) {
-			return unexpected(err, "ID %q was used again with other content, and there was no conflict", id)
+	c.send(ctx, a.merchant, n, nil, act == postConflict, func(id string, got ledger.Receipt, err error) {
+		var verdict error
+		switch {
+		case act == postConflict:
+			if !errors.Is(err, ledger.ErrConflict) {
+				verdict = unexpected(err, "ID %q was used again with other content, and there was no conflict", id)
+			}
+		case declined:
+			if !errors.Is(err, ledger.ErrDeclined) {
+				verdict = unexpected(err, "post %q was declined, and its repeat was not", id)
+			}
+		case err != nil || got != want:
+			verdict = unexpected(err, "the repeat of %q got %+v, not %+v", id, got, want)
 		}
-	case declined:
-		if !errors.Is(err, ledger.ErrDeclined) {
-			return unexpected(err, "post %q was declined, and its repeat was not", id)
-		}
-	case err != nil || got != want:
-		return unexpected(err, "the repeat of %q got %+v, not %+v", id, got, want)
-	}
-	return nil
+		done(verdict)
+	})
 }
 
 // unexpected returns err if a post got no answer, and otherwise calls the answer wrong.
@@ -263,19 +292,18 @@ func (c *caller) resolve(ctx context.Context, a *account, n uint32) error {
 func (c *caller) audit(ctx context.Context, a *account, progressed func()) (money Money, _ error) {
 	var stored tally
 	var altered error
-	err := c.read(a, func() (point, error) {
-		statement, err := c.ledger.Audit(ctx, a.merchant, func(e ledger.Entry) {
-			progressed()
-			if c.id.made(e.ID) {
-				stored.add(e.ID, e.Seq, e.Balance)
-				money.add(Money{Legs: 1, Sum: e.Amount})
-			}
-			if !intact(a.merchant, e) {
-				altered = wrong("stored entry %d (%q) is not what was posted", e.Seq, e.ID)
-			}
-		})
-		return point{place: statement.Entries, balance: statement.Balance}, err
+	x := c.beginRead(a)
+	statement, err := c.ledger.Audit(ctx, a.merchant, func(e ledger.Entry) {
+		progressed()
+		if c.id.made(e.ID) {
+			stored.add(e.ID, e.Seq, e.Balance)
+			money.add(Money{Legs: 1, Sum: e.Amount})
+		}
+		if !intact(a.merchant, e) {
+			altered = wrong("stored entry %d (%q) is not what was posted", e.Seq, e.ID)
+		}
 	})
+	err = c.endRead(a, x, point{place: statement.Entries, balance: statement.Balance}, err)
 	switch {
 	case err != nil:
 	case stored.count < a.posts.count:

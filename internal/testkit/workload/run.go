@@ -33,6 +33,7 @@ func Start(ctx context.Context, l Ledger, cfg Config) (*Run, error) {
 	}
 	r := &Run{cfg: cfg, schedule: newSchedule(cfg), done: make(chan struct{})}
 	r.caller = caller{ledger: l, id: newRunID(idMark), cfg: cfg, accounts: &r.accounts}
+	r.caller.starters, r.caller.waits = startersOf(l)
 	if cfg.Profile.Payments {
 		payments, can := l.(Payments)
 		if !can {

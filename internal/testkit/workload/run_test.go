@@ -187,9 +187,12 @@ func TestTheFinalCheckCatchesWhatNoAnswerShowed(t *testing.T) {
 				return b.post(p)
 			}}}
 			a := &account{merchant: ledger.Merchant{Region: "east"}}
-			if err := c.call(t.Context(), a, postNew, 0); err != nil {
-				t.Fatal(err)
-			}
+			c.starters, c.waits = startersOf(c.ledger)
+			c.call(t.Context(), a, postNew, 0, func(err error) {
+				if err != nil {
+					t.Fatal(err)
+				}
+			})
 			if want == "lost" {
 				f.with(a.merchant, func(b *book) { b.entries[0].ID = "another" })
 			}

@@ -31,6 +31,8 @@ const (
 	postConflict
 )
 
+func (a action) writes() bool { return a != readBalance && a != readList }
+
 type arrival struct {
 	at       time.Duration // since the traffic began
 	merchant int

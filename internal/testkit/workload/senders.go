@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 )
@@ -18,111 +17,101 @@ type backlog struct {
 	waiting []job // oldest first
 }
 
-// senders runs at most limit jobs at once, on a pool of goroutines that grows on demand.
+// senders keeps at most limit jobs running at once.
 //
 // A flow may start a job only while it runs fewer than there is still room for. So n flows that are behind settle
 // at a share of 1/(n+1) each, and leave the last share to the others. The rest of their jobs wait, and hold nobody up.
 type senders struct {
 	limit int
-	do    func(job)
+	// start must not wait for the job. It sees to it that end is called.
+	start func(job)
 	// inFlight counts the jobs that wait, too.
 	inFlight atomic.Int64
-	workers  sync.WaitGroup
 
 	mu      sync.Mutex
 	running int
 	flows   map[flow]backlog
-	// idle has goroutines to reuse, which saves growing a new stack for each request. The last to finish is the next to
-	// start, since its stack is still in the CPU's cache, and the garbage collector shrinks the stacks of those that wait long.
-	idle  []chan job
+	// ready has the jobs that have waited, and now count as running. While there are any, a goroutine is starting them.
+	ready []job
 	freed sync.Cond
 }
 
-func (s *senders) open(limit int, do func(job)) {
-	s.limit, s.do, s.flows, s.freed.L = limit, do, map[flow]backlog{}, &s.mu
+func (s *senders) open(limit int, start func(job)) {
+	s.limit, s.start, s.flows, s.freed.L = limit, start, map[flow]backlog{}, &s.mu
 }
 
 // submit blocks only while limit jobs are running. One goroutine may call it.
 func (s *senders) submit(j job) {
 	s.inFlight.Add(1)
 	s.mu.Lock()
-	if len(s.idle) == 0 {
-		// If it is this process that is behind, more goroutines would only slow it further. Giving
-		// way lets those that can run finish first, and costs nothing when they await the cluster.
-		s.mu.Unlock()
-		runtime.Gosched()
-		s.mu.Lock()
-	}
 	for s.running == s.limit {
 		s.freed.Wait()
 	}
 	b := s.flows[j.flow()]
-	if len(b.waiting) == 0 && s.hasRoom(b) {
-		s.startAndUnlock(b, j)
-		return
+	now := len(b.waiting) == 0 && s.hasRoom(b)
+	if now {
+		b.running++
+		s.running++
+	} else {
+		b.waiting = append(b.waiting, j)
 	}
-	b.waiting = append(b.waiting, j)
-	s.advanceAndUnlock(j.flow(), b)
+	s.advance(j.flow(), b)
+	s.mu.Unlock()
+	if now {
+		s.start(j)
+	}
+}
+
+// end follows each job that was started.
+func (s *senders) end(j job) {
+	s.inFlight.Add(-1)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b := s.flows[j.flow()]
+	b.running--
+	s.running--
+	s.advance(j.flow(), b)
+	s.freed.Signal()
 }
 
 func (s *senders) hasRoom(b backlog) bool { return b.running < s.limit-s.running }
 
-// advanceAndUnlock stores a flow's backlog, and starts what it may of its waiting jobs. If the
-// flow runs nothing there must be room for one, since only its own jobs and arrivals advance it again.
-func (s *senders) advanceAndUnlock(f flow, b backlog) {
-	for len(b.waiting) > 0 && s.hasRoom(b) {
-		s.startAndUnlock(backlog{b.running, b.waiting[1:]}, b.waiting[0])
-		s.mu.Lock()
-		b = s.flows[f]
+// advance stores a flow's backlog, and readies what it may of its waiting jobs. If the flow runs
+// nothing there must be room for one, since only its own jobs and arrivals advance it again.
+func (s *senders) advance(f flow, b backlog) {
+	for ; len(b.waiting) > 0 && s.hasRoom(b); b.waiting = b.waiting[1:] {
+		b.running++
+		s.running++
+		if s.ready = append(s.ready, b.waiting[0]); len(s.ready) == 1 {
+			go s.startReady()
+		}
 	}
 	if b.running == 0 {
 		delete(s.flows, f)
 	} else {
 		s.flows[f] = b
 	}
-	s.mu.Unlock()
 }
 
-// startAndUnlock wakes the goroutine only once s.mu is free. That may take a system call, behind which every job that ends would queue.
-func (s *senders) startAndUnlock(b backlog, j job) {
-	b.running++
-	s.running++
-	s.flows[j.flow()] = b
-	var jobs chan job
-	if last := len(s.idle) - 1; last >= 0 {
-		jobs, s.idle = s.idle[last], s.idle[:last]
-	}
-	s.mu.Unlock()
-	if jobs == nil {
-		jobs = make(chan job, 1)
-		s.workers.Go(func() { s.serve(jobs) })
-	}
-	jobs <- j
-}
-
-func (s *senders) serve(jobs chan job) {
-	for j := range jobs {
-		s.do(j)
-		s.inFlight.Add(-1)
+func (s *senders) startReady() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for len(s.ready) > 0 {
+		jobs := s.ready
+		s.mu.Unlock()
+		for _, j := range jobs {
+			s.start(j)
+		}
 		s.mu.Lock()
-		b := s.flows[j.flow()]
-		b.running--
-		s.running--
-		s.idle = append(s.idle, jobs)
-		s.advanceAndUnlock(j.flow(), b)
-		s.freed.Signal()
+		s.ready = s.ready[len(jobs):]
 	}
 }
 
-// finish returns when every job has. It follows the last submit.
+// finish returns when every job has ended. It follows the last submit.
 func (s *senders) finish() {
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	for s.running > 0 {
 		s.freed.Wait()
 	}
-	for _, jobs := range s.idle {
-		close(jobs)
-	}
-	s.mu.Unlock()
-	s.workers.Wait()
 }

@@ -43,7 +43,8 @@ func TestFlowsThatAreBehindLeaveRoom(t *testing.T) {
 		var s senders
 		var running, done atomic.Int64
 		stall := make(chan struct{})
-		s.open(limit, func(j job) {
+		do := func(j job) {
+			defer s.end(j)
 			if running.Add(1) > limit {
 				t.Error("too many jobs are running")
 			}
@@ -52,7 +53,8 @@ func TestFlowsThatAreBehindLeaveRoom(t *testing.T) {
 			}
 			running.Add(-1)
 			done.Add(1)
-		})
+		}
+		s.open(limit, func(j job) { go do(j) })
 		for i := range behind*each + 50 {
 			merchant := i % behind
 			if i >= behind*each {
