@@ -748,7 +748,7 @@ type Part struct {
 	// Its else_ops may only read. They run if its conditions make the transaction fail.
 	Batch *Batch `protobuf:"bytes,1,opt,name=batch,proto3" json:"batch,omitempty"`
 	// The part shares its group with other commuting parts, and with batches that overtake.
-	// Its then_ops are only adds, puts and commit times, and it tests no spans.
+	// Its then_ops are only adds, puts and commit times, and it tests no spans. Or its batch is a LegOp.
 	Commuting bool `protobuf:"varint,2,opt,name=commuting,proto3" json:"commuting,omitempty"`
 	// The branches change places: the transaction needs one of this part's conditions to
 	// fail, and commits its else_ops. Such a part cannot commute.
@@ -835,8 +835,13 @@ type Step struct {
 	// With VERB_FORGET: the driver is alive and still has prepares on their way, so the
 	// holder should wait afresh before it has the transaction finished.
 	StillPreparing bool `protobuf:"varint,9,opt,name=still_preparing,json=stillPreparing,proto3" json:"still_preparing,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With a verb that commits: the latest of the votes' days.
+	CommitDay int64 `protobuf:"varint,10,opt,name=commit_day,json=commitDay,proto3" json:"commit_day,omitempty"`
+	// Committed parts anywhere in the range, which are to be forgotten too. Only
+	// legs are forgotten so, since release 0.4 does not know this field.
+	AlsoForget    []*PartName `protobuf:"bytes,11,rep,name=also_forget,json=alsoForget,proto3" json:"also_forget,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -946,6 +951,74 @@ func (x *Step) GetStillPreparing() bool {
 	return false
 }
 
+func (x *Step) GetCommitDay() int64 {
+	if x != nil {
+		return x.CommitDay
+	}
+	return 0
+}
+
+func (x *Step) GetAlsoForget() []*PartName {
+	if x != nil {
+		return x.AlsoForget
+	}
+	return nil
+}
+
+// PartName names one part of a transaction.
+type PartName struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Group []byte                 `protobuf:"bytes,1,opt,name=group,proto3" json:"group,omitempty"`
+	// As in Step.forget.
+	Id            []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartName) Reset() {
+	*x = PartName{}
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartName) ProtoMessage() {}
+
+func (x *PartName) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartName.ProtoReflect.Descriptor instead.
+func (*PartName) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PartName) GetGroup() []byte {
+	if x != nil {
+		return x.Group
+	}
+	return nil
+}
+
+func (x *PartName) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
 // PutMany writes up to 1,024 keys, each as a Put would. It is alone in its batch, and
 // may cross groups and ranges. Its result's number counts the keys written.
 //
@@ -964,7 +1037,7 @@ type PutMany struct {
 
 func (x *PutMany) Reset() {
 	*x = PutMany{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +1049,7 @@ func (x *PutMany) String() string {
 func (*PutMany) ProtoMessage() {}
 
 func (x *PutMany) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +1062,7 @@ func (x *PutMany) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutMany.ProtoReflect.Descriptor instead.
 func (*PutMany) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{6}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PutMany) GetPairs() []*Pair {
@@ -1016,7 +1089,7 @@ type Pair struct {
 
 func (x *Pair) Reset() {
 	*x = Pair{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1101,7 @@ func (x *Pair) String() string {
 func (*Pair) ProtoMessage() {}
 
 func (x *Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1114,7 @@ func (x *Pair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pair.ProtoReflect.Descriptor instead.
 func (*Pair) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Pair) GetKey() []byte {
@@ -1075,7 +1148,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1160,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1173,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Import) GetKvs() []*KeyValue {
@@ -1135,7 +1208,7 @@ type PartRecord struct {
 
 func (x *PartRecord) Reset() {
 	*x = PartRecord{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1220,7 @@ func (x *PartRecord) String() string {
 func (*PartRecord) ProtoMessage() {}
 
 func (x *PartRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1233,7 @@ func (x *PartRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartRecord.ProtoReflect.Descriptor instead.
 func (*PartRecord) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PartRecord) GetGroup() []byte {
@@ -1198,7 +1271,7 @@ type LossChange struct {
 
 func (x *LossChange) Reset() {
 	*x = LossChange{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1283,7 @@ func (x *LossChange) String() string {
 func (*LossChange) ProtoMessage() {}
 
 func (x *LossChange) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1296,7 @@ func (x *LossChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LossChange.ProtoReflect.Descriptor instead.
 func (*LossChange) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LossChange) GetStart() []byte {
@@ -1272,7 +1345,7 @@ type LostSpan struct {
 
 func (x *LostSpan) Reset() {
 	*x = LostSpan{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1357,7 @@ func (x *LostSpan) String() string {
 func (*LostSpan) ProtoMessage() {}
 
 func (x *LostSpan) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1370,7 @@ func (x *LostSpan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSpan.ProtoReflect.Descriptor instead.
 func (*LostSpan) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LostSpan) GetStart() []byte {
@@ -1326,7 +1399,7 @@ type Get struct {
 
 func (x *Get) Reset() {
 	*x = Get{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1411,7 @@ func (x *Get) String() string {
 func (*Get) ProtoMessage() {}
 
 func (x *Get) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1424,7 @@ func (x *Get) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Get.ProtoReflect.Descriptor instead.
 func (*Get) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Get) GetKey() []byte {
@@ -1401,7 +1474,7 @@ type Scan struct {
 
 func (x *Scan) Reset() {
 	*x = Scan{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1486,7 @@ func (x *Scan) String() string {
 func (*Scan) ProtoMessage() {}
 
 func (x *Scan) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1499,7 @@ func (x *Scan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Scan.ProtoReflect.Descriptor instead.
 func (*Scan) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Scan) GetStart() []byte {
@@ -1511,7 +1584,7 @@ type Selection struct {
 
 func (x *Selection) Reset() {
 	*x = Selection{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1596,7 @@ func (x *Selection) String() string {
 func (*Selection) ProtoMessage() {}
 
 func (x *Selection) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1609,7 @@ func (x *Selection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Selection.ProtoReflect.Descriptor instead.
 func (*Selection) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{14}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Selection) GetMinModRevision() int64 {
@@ -1603,7 +1676,7 @@ type Put struct {
 
 func (x *Put) Reset() {
 	*x = Put{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1688,7 @@ func (x *Put) String() string {
 func (*Put) ProtoMessage() {}
 
 func (x *Put) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1701,7 @@ func (x *Put) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Put.ProtoReflect.Descriptor instead.
 func (*Put) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{15}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Put) GetKey() []byte {
@@ -1697,7 +1770,7 @@ type Delete struct {
 
 func (x *Delete) Reset() {
 	*x = Delete{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1782,7 @@ func (x *Delete) String() string {
 func (*Delete) ProtoMessage() {}
 
 func (x *Delete) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1795,7 @@ func (x *Delete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Delete.ProtoReflect.Descriptor instead.
 func (*Delete) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{16}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Delete) GetKey() []byte {
@@ -1759,7 +1832,7 @@ type DeleteRange struct {
 
 func (x *DeleteRange) Reset() {
 	*x = DeleteRange{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1844,7 @@ func (x *DeleteRange) String() string {
 func (*DeleteRange) ProtoMessage() {}
 
 func (x *DeleteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1857,7 @@ func (x *DeleteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRange.ProtoReflect.Descriptor instead.
 func (*DeleteRange) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{17}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteRange) GetStart() []byte {
@@ -1840,7 +1913,7 @@ type Add struct {
 
 func (x *Add) Reset() {
 	*x = Add{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1925,7 @@ func (x *Add) String() string {
 func (*Add) ProtoMessage() {}
 
 func (x *Add) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1938,7 @@ func (x *Add) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Add.ProtoReflect.Descriptor instead.
 func (*Add) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{18}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Add) GetKey() []byte {
@@ -1942,7 +2015,7 @@ type Splice struct {
 
 func (x *Splice) Reset() {
 	*x = Splice{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1954,7 +2027,7 @@ func (x *Splice) String() string {
 func (*Splice) ProtoMessage() {}
 
 func (x *Splice) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1967,7 +2040,7 @@ func (x *Splice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Splice.ProtoReflect.Descriptor instead.
 func (*Splice) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{19}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Splice) GetOp() uint32 {
@@ -2005,7 +2078,7 @@ type BatchResult struct {
 
 func (x *BatchResult) Reset() {
 	*x = BatchResult{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2090,7 @@ func (x *BatchResult) String() string {
 func (*BatchResult) ProtoMessage() {}
 
 func (x *BatchResult) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2103,7 @@ func (x *BatchResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResult.ProtoReflect.Descriptor instead.
 func (*BatchResult) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{20}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BatchResult) GetSucceeded() bool {
@@ -2081,7 +2154,7 @@ type OpResult struct {
 
 func (x *OpResult) Reset() {
 	*x = OpResult{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[21]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2093,7 +2166,7 @@ func (x *OpResult) String() string {
 func (*OpResult) ProtoMessage() {}
 
 func (x *OpResult) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[21]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2106,7 +2179,7 @@ func (x *OpResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpResult.ProtoReflect.Descriptor instead.
 func (*OpResult) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{21}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *OpResult) GetKvs() []*KeyValue {
@@ -2191,7 +2264,7 @@ type PendingPuts struct {
 
 func (x *PendingPuts) Reset() {
 	*x = PendingPuts{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2276,7 @@ func (x *PendingPuts) String() string {
 func (*PendingPuts) ProtoMessage() {}
 
 func (x *PendingPuts) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2289,7 @@ func (x *PendingPuts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingPuts.ProtoReflect.Descriptor instead.
 func (*PendingPuts) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{22}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PendingPuts) GetPositions() []uint32 {
@@ -2242,7 +2315,7 @@ type TransactionResult struct {
 
 func (x *TransactionResult) Reset() {
 	*x = TransactionResult{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2254,7 +2327,7 @@ func (x *TransactionResult) String() string {
 func (*TransactionResult) ProtoMessage() {}
 
 func (x *TransactionResult) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2267,7 +2340,7 @@ func (x *TransactionResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransactionResult.ProtoReflect.Descriptor instead.
 func (*TransactionResult) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{23}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TransactionResult) GetCommitted() bool {
@@ -2313,7 +2386,7 @@ type PartResult struct {
 
 func (x *PartResult) Reset() {
 	*x = PartResult{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[24]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2398,7 @@ func (x *PartResult) String() string {
 func (*PartResult) ProtoMessage() {}
 
 func (x *PartResult) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[24]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2411,7 @@ func (x *PartResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartResult.ProtoReflect.Descriptor instead.
 func (*PartResult) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{24}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *PartResult) GetResult() *BatchResult {
@@ -2400,7 +2473,7 @@ type KeyValue struct {
 
 func (x *KeyValue) Reset() {
 	*x = KeyValue{}
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[25]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2412,7 +2485,7 @@ func (x *KeyValue) String() string {
 func (*KeyValue) ProtoMessage() {}
 
 func (x *KeyValue) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_batch_proto_msgTypes[25]
+	mi := &file_leasekeeper_v1_batch_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2425,7 +2498,7 @@ func (x *KeyValue) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyValue.ProtoReflect.Descriptor instead.
 func (*KeyValue) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{25}
+	return file_leasekeeper_v1_batch_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *KeyValue) GetKey() []byte {
@@ -2519,7 +2592,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x04Part\x12+\n" +
 	"\x05batch\x18\x01 \x01(\v2\x15.leasekeeper.v1.BatchR\x05batch\x12\x1c\n" +
 	"\tcommuting\x18\x02 \x01(\bR\tcommuting\x12\x1c\n" +
-	"\totherwise\x18\x03 \x01(\bR\totherwise\"\xfe\x02\n" +
+	"\totherwise\x18\x03 \x01(\bR\totherwise\"\xd8\x03\n" +
 	"\x04Step\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.leasekeeper.v1.VerbR\x04verb\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12\x16\n" +
@@ -2532,7 +2605,15 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x06forget\x18\b \x03(\fR\x06forget\x12(\n" +
 	"\x0fexpected_epochs\x18\x82\x01 \x03(\x04R\x0eexpectedEpochs\x12&\n" +
 	"\x0eexpected_epoch\x18\x83\x01 \x01(\x04R\rexpectedEpoch\x12'\n" +
-	"\x0fstill_preparing\x18\t \x01(\bR\x0estillPreparing\"_\n" +
+	"\x0fstill_preparing\x18\t \x01(\bR\x0estillPreparing\x12\x1d\n" +
+	"\n" +
+	"commit_day\x18\n" +
+	" \x01(\x03R\tcommitDay\x129\n" +
+	"\valso_forget\x18\v \x03(\v2\x18.leasekeeper.v1.PartNameR\n" +
+	"alsoForget\"0\n" +
+	"\bPartName\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\fR\x05group\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"_\n" +
 	"\aPutMany\x12*\n" +
 	"\x05pairs\x18\x01 \x03(\v2\x14.leasekeeper.v1.PairR\x05pairs\x12(\n" +
 	"\x10first_range_only\x18< \x01(\bR\x0efirstRangeOnly\".\n" +
@@ -2698,7 +2779,7 @@ func file_leasekeeper_v1_batch_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_batch_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_leasekeeper_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_leasekeeper_v1_batch_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_leasekeeper_v1_batch_proto_goTypes = []any{
 	(Target)(0),               // 0: leasekeeper.v1.Target
 	(Comparison)(0),           // 1: leasekeeper.v1.Comparison
@@ -2709,29 +2790,30 @@ var file_leasekeeper_v1_batch_proto_goTypes = []any{
 	(*Transaction)(nil),       // 6: leasekeeper.v1.Transaction
 	(*Part)(nil),              // 7: leasekeeper.v1.Part
 	(*Step)(nil),              // 8: leasekeeper.v1.Step
-	(*PutMany)(nil),           // 9: leasekeeper.v1.PutMany
-	(*Pair)(nil),              // 10: leasekeeper.v1.Pair
-	(*Import)(nil),            // 11: leasekeeper.v1.Import
-	(*PartRecord)(nil),        // 12: leasekeeper.v1.PartRecord
-	(*LossChange)(nil),        // 13: leasekeeper.v1.LossChange
-	(*LostSpan)(nil),          // 14: leasekeeper.v1.LostSpan
-	(*Get)(nil),               // 15: leasekeeper.v1.Get
-	(*Scan)(nil),              // 16: leasekeeper.v1.Scan
-	(*Selection)(nil),         // 17: leasekeeper.v1.Selection
-	(*Put)(nil),               // 18: leasekeeper.v1.Put
-	(*Delete)(nil),            // 19: leasekeeper.v1.Delete
-	(*DeleteRange)(nil),       // 20: leasekeeper.v1.DeleteRange
-	(*Add)(nil),               // 21: leasekeeper.v1.Add
-	(*Splice)(nil),            // 22: leasekeeper.v1.Splice
-	(*BatchResult)(nil),       // 23: leasekeeper.v1.BatchResult
-	(*OpResult)(nil),          // 24: leasekeeper.v1.OpResult
-	(*PendingPuts)(nil),       // 25: leasekeeper.v1.PendingPuts
-	(*TransactionResult)(nil), // 26: leasekeeper.v1.TransactionResult
-	(*PartResult)(nil),        // 27: leasekeeper.v1.PartResult
-	(*KeyValue)(nil),          // 28: leasekeeper.v1.KeyValue
-	(*LedgerOp)(nil),          // 29: leasekeeper.v1.LedgerOp
-	(*Posted)(nil),            // 30: leasekeeper.v1.Posted
-	(*LedgerReply)(nil),       // 31: leasekeeper.v1.LedgerReply
+	(*PartName)(nil),          // 9: leasekeeper.v1.PartName
+	(*PutMany)(nil),           // 10: leasekeeper.v1.PutMany
+	(*Pair)(nil),              // 11: leasekeeper.v1.Pair
+	(*Import)(nil),            // 12: leasekeeper.v1.Import
+	(*PartRecord)(nil),        // 13: leasekeeper.v1.PartRecord
+	(*LossChange)(nil),        // 14: leasekeeper.v1.LossChange
+	(*LostSpan)(nil),          // 15: leasekeeper.v1.LostSpan
+	(*Get)(nil),               // 16: leasekeeper.v1.Get
+	(*Scan)(nil),              // 17: leasekeeper.v1.Scan
+	(*Selection)(nil),         // 18: leasekeeper.v1.Selection
+	(*Put)(nil),               // 19: leasekeeper.v1.Put
+	(*Delete)(nil),            // 20: leasekeeper.v1.Delete
+	(*DeleteRange)(nil),       // 21: leasekeeper.v1.DeleteRange
+	(*Add)(nil),               // 22: leasekeeper.v1.Add
+	(*Splice)(nil),            // 23: leasekeeper.v1.Splice
+	(*BatchResult)(nil),       // 24: leasekeeper.v1.BatchResult
+	(*OpResult)(nil),          // 25: leasekeeper.v1.OpResult
+	(*PendingPuts)(nil),       // 26: leasekeeper.v1.PendingPuts
+	(*TransactionResult)(nil), // 27: leasekeeper.v1.TransactionResult
+	(*PartResult)(nil),        // 28: leasekeeper.v1.PartResult
+	(*KeyValue)(nil),          // 29: leasekeeper.v1.KeyValue
+	(*LedgerOp)(nil),          // 30: leasekeeper.v1.LedgerOp
+	(*Posted)(nil),            // 31: leasekeeper.v1.Posted
+	(*LedgerReply)(nil),       // 32: leasekeeper.v1.LedgerReply
 }
 var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	4,  // 0: leasekeeper.v1.Batch.conditions:type_name -> leasekeeper.v1.Condition
@@ -2739,45 +2821,46 @@ var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	5,  // 2: leasekeeper.v1.Batch.else_ops:type_name -> leasekeeper.v1.Op
 	0,  // 3: leasekeeper.v1.Condition.target:type_name -> leasekeeper.v1.Target
 	1,  // 4: leasekeeper.v1.Condition.comparison:type_name -> leasekeeper.v1.Comparison
-	15, // 5: leasekeeper.v1.Op.get:type_name -> leasekeeper.v1.Get
-	16, // 6: leasekeeper.v1.Op.scan:type_name -> leasekeeper.v1.Scan
-	18, // 7: leasekeeper.v1.Op.put:type_name -> leasekeeper.v1.Put
-	19, // 8: leasekeeper.v1.Op.delete:type_name -> leasekeeper.v1.Delete
-	20, // 9: leasekeeper.v1.Op.delete_range:type_name -> leasekeeper.v1.DeleteRange
-	21, // 10: leasekeeper.v1.Op.add:type_name -> leasekeeper.v1.Add
+	16, // 5: leasekeeper.v1.Op.get:type_name -> leasekeeper.v1.Get
+	17, // 6: leasekeeper.v1.Op.scan:type_name -> leasekeeper.v1.Scan
+	19, // 7: leasekeeper.v1.Op.put:type_name -> leasekeeper.v1.Put
+	20, // 8: leasekeeper.v1.Op.delete:type_name -> leasekeeper.v1.Delete
+	21, // 9: leasekeeper.v1.Op.delete_range:type_name -> leasekeeper.v1.DeleteRange
+	22, // 10: leasekeeper.v1.Op.add:type_name -> leasekeeper.v1.Add
 	3,  // 11: leasekeeper.v1.Op.batch:type_name -> leasekeeper.v1.Batch
-	11, // 12: leasekeeper.v1.Op.import:type_name -> leasekeeper.v1.Import
-	9,  // 13: leasekeeper.v1.Op.put_many:type_name -> leasekeeper.v1.PutMany
+	12, // 12: leasekeeper.v1.Op.import:type_name -> leasekeeper.v1.Import
+	10, // 13: leasekeeper.v1.Op.put_many:type_name -> leasekeeper.v1.PutMany
 	6,  // 14: leasekeeper.v1.Op.transaction:type_name -> leasekeeper.v1.Transaction
 	8,  // 15: leasekeeper.v1.Op.step:type_name -> leasekeeper.v1.Step
-	29, // 16: leasekeeper.v1.Op.ledger:type_name -> leasekeeper.v1.LedgerOp
+	30, // 16: leasekeeper.v1.Op.ledger:type_name -> leasekeeper.v1.LedgerOp
 	7,  // 17: leasekeeper.v1.Transaction.parts:type_name -> leasekeeper.v1.Part
 	3,  // 18: leasekeeper.v1.Part.batch:type_name -> leasekeeper.v1.Batch
 	2,  // 19: leasekeeper.v1.Step.verb:type_name -> leasekeeper.v1.Verb
 	7,  // 20: leasekeeper.v1.Step.part:type_name -> leasekeeper.v1.Part
-	10, // 21: leasekeeper.v1.PutMany.pairs:type_name -> leasekeeper.v1.Pair
-	28, // 22: leasekeeper.v1.Import.kvs:type_name -> leasekeeper.v1.KeyValue
-	13, // 23: leasekeeper.v1.Import.loss:type_name -> leasekeeper.v1.LossChange
-	12, // 24: leasekeeper.v1.Import.part:type_name -> leasekeeper.v1.PartRecord
-	22, // 25: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
-	17, // 26: leasekeeper.v1.Scan.selection:type_name -> leasekeeper.v1.Selection
-	0,  // 27: leasekeeper.v1.Selection.sort_by:type_name -> leasekeeper.v1.Target
-	22, // 28: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
-	22, // 29: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
-	24, // 30: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
-	28, // 31: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
-	23, // 32: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
-	26, // 33: leasekeeper.v1.OpResult.transaction:type_name -> leasekeeper.v1.TransactionResult
-	25, // 34: leasekeeper.v1.OpResult.pending_puts:type_name -> leasekeeper.v1.PendingPuts
-	30, // 35: leasekeeper.v1.OpResult.posted:type_name -> leasekeeper.v1.Posted
-	31, // 36: leasekeeper.v1.OpResult.reply:type_name -> leasekeeper.v1.LedgerReply
-	27, // 37: leasekeeper.v1.TransactionResult.parts:type_name -> leasekeeper.v1.PartResult
-	23, // 38: leasekeeper.v1.PartResult.result:type_name -> leasekeeper.v1.BatchResult
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	9,  // 21: leasekeeper.v1.Step.also_forget:type_name -> leasekeeper.v1.PartName
+	11, // 22: leasekeeper.v1.PutMany.pairs:type_name -> leasekeeper.v1.Pair
+	29, // 23: leasekeeper.v1.Import.kvs:type_name -> leasekeeper.v1.KeyValue
+	14, // 24: leasekeeper.v1.Import.loss:type_name -> leasekeeper.v1.LossChange
+	13, // 25: leasekeeper.v1.Import.part:type_name -> leasekeeper.v1.PartRecord
+	23, // 26: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
+	18, // 27: leasekeeper.v1.Scan.selection:type_name -> leasekeeper.v1.Selection
+	0,  // 28: leasekeeper.v1.Selection.sort_by:type_name -> leasekeeper.v1.Target
+	23, // 29: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
+	23, // 30: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
+	25, // 31: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
+	29, // 32: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
+	24, // 33: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
+	27, // 34: leasekeeper.v1.OpResult.transaction:type_name -> leasekeeper.v1.TransactionResult
+	26, // 35: leasekeeper.v1.OpResult.pending_puts:type_name -> leasekeeper.v1.PendingPuts
+	31, // 36: leasekeeper.v1.OpResult.posted:type_name -> leasekeeper.v1.Posted
+	32, // 37: leasekeeper.v1.OpResult.reply:type_name -> leasekeeper.v1.LedgerReply
+	28, // 38: leasekeeper.v1.TransactionResult.parts:type_name -> leasekeeper.v1.PartResult
+	24, // 39: leasekeeper.v1.PartResult.result:type_name -> leasekeeper.v1.BatchResult
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_batch_proto_init() }
@@ -2800,15 +2883,15 @@ func file_leasekeeper_v1_batch_proto_init() {
 		(*Op_Step)(nil),
 		(*Op_Ledger)(nil),
 	}
-	file_leasekeeper_v1_batch_proto_msgTypes[14].OneofWrappers = []any{}
-	file_leasekeeper_v1_batch_proto_msgTypes[18].OneofWrappers = []any{}
+	file_leasekeeper_v1_batch_proto_msgTypes[15].OneofWrappers = []any{}
+	file_leasekeeper_v1_batch_proto_msgTypes[19].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_batch_proto_rawDesc), len(file_leasekeeper_v1_batch_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

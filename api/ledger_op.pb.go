@@ -74,6 +74,62 @@ func (LedgerSupport) EnumDescriptor() ([]byte, []int) {
 	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{0}
 }
 
+// HoldTrace is what an account has of the hold of a capture.
+type HoldTrace int32
+
+const (
+	HoldTrace_HOLD_TRACE_OPEN HoldTrace = 0
+	// The others are for a leg that mends. This hold can never be open again.
+	HoldTrace_HOLD_TRACE_ENDED HoldTrace = 1
+	// It has a first answer and no end, so it has been declined, or else placed since it was read.
+	HoldTrace_HOLD_TRACE_ANSWERED HoldTrace = 2
+	// A repeat would place it again.
+	HoldTrace_HOLD_TRACE_NONE HoldTrace = 3
+)
+
+// Enum value maps for HoldTrace.
+var (
+	HoldTrace_name = map[int32]string{
+		0: "HOLD_TRACE_OPEN",
+		1: "HOLD_TRACE_ENDED",
+		2: "HOLD_TRACE_ANSWERED",
+		3: "HOLD_TRACE_NONE",
+	}
+	HoldTrace_value = map[string]int32{
+		"HOLD_TRACE_OPEN":     0,
+		"HOLD_TRACE_ENDED":    1,
+		"HOLD_TRACE_ANSWERED": 2,
+		"HOLD_TRACE_NONE":     3,
+	}
+)
+
+func (x HoldTrace) Enum() *HoldTrace {
+	p := new(HoldTrace)
+	*p = x
+	return p
+}
+
+func (x HoldTrace) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (HoldTrace) Descriptor() protoreflect.EnumDescriptor {
+	return file_leasekeeper_v1_ledger_op_proto_enumTypes[1].Descriptor()
+}
+
+func (HoldTrace) Type() protoreflect.EnumType {
+	return &file_leasekeeper_v1_ledger_op_proto_enumTypes[1]
+}
+
+func (x HoldTrace) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use HoldTrace.Descriptor instead.
+func (HoldTrace) EnumDescriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{1}
+}
+
 // HoldsEnded says which of the account's expired holds the sender has just recorded the end of.
 type HoldsEnded int32
 
@@ -110,11 +166,11 @@ func (x HoldsEnded) String() string {
 }
 
 func (HoldsEnded) Descriptor() protoreflect.EnumDescriptor {
-	return file_leasekeeper_v1_ledger_op_proto_enumTypes[1].Descriptor()
+	return file_leasekeeper_v1_ledger_op_proto_enumTypes[2].Descriptor()
 }
 
 func (HoldsEnded) Type() protoreflect.EnumType {
-	return &file_leasekeeper_v1_ledger_op_proto_enumTypes[1]
+	return &file_leasekeeper_v1_ledger_op_proto_enumTypes[2]
 }
 
 func (x HoldsEnded) Number() protoreflect.EnumNumber {
@@ -123,7 +179,7 @@ func (x HoldsEnded) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HoldsEnded.Descriptor instead.
 func (HoldsEnded) EnumDescriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{1}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{2}
 }
 
 type Verdict int32
@@ -163,11 +219,11 @@ func (x Verdict) String() string {
 }
 
 func (Verdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_leasekeeper_v1_ledger_op_proto_enumTypes[2].Descriptor()
+	return file_leasekeeper_v1_ledger_op_proto_enumTypes[3].Descriptor()
 }
 
 func (Verdict) Type() protoreflect.EnumType {
-	return &file_leasekeeper_v1_ledger_op_proto_enumTypes[2]
+	return &file_leasekeeper_v1_ledger_op_proto_enumTypes[3]
 }
 
 func (x Verdict) Number() protoreflect.EnumNumber {
@@ -176,7 +232,7 @@ func (x Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Verdict.Descriptor instead.
 func (Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{2}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{3}
 }
 
 // Obstacle is why a post has no answer. The post has changed nothing.
@@ -206,6 +262,10 @@ const (
 	Obstacle_OBSTACLE_FORMAT_1 Obstacle = 11
 	// One of the account's counters cannot be read, as when it is suspended, or cannot be raised.
 	Obstacle_OBSTACLE_DAMAGE Obstacle = 12
+	// The account is not open in the leg's currency.
+	Obstacle_OBSTACLE_CURRENCY Obstacle = 13
+	// The leg's hold is not as LegOp.hold_trace says, has expired, or is too small.
+	Obstacle_OBSTACLE_HOLD Obstacle = 14
 )
 
 // Enum value maps for Obstacle.
@@ -224,6 +284,8 @@ var (
 		10: "OBSTACLE_REVISION",
 		11: "OBSTACLE_FORMAT_1",
 		12: "OBSTACLE_DAMAGE",
+		13: "OBSTACLE_CURRENCY",
+		14: "OBSTACLE_HOLD",
 	}
 	Obstacle_value = map[string]int32{
 		"OBSTACLE_NONE":           0,
@@ -239,6 +301,8 @@ var (
 		"OBSTACLE_REVISION":       10,
 		"OBSTACLE_FORMAT_1":       11,
 		"OBSTACLE_DAMAGE":         12,
+		"OBSTACLE_CURRENCY":       13,
+		"OBSTACLE_HOLD":           14,
 	}
 )
 
@@ -253,11 +317,11 @@ func (x Obstacle) String() string {
 }
 
 func (Obstacle) Descriptor() protoreflect.EnumDescriptor {
-	return file_leasekeeper_v1_ledger_op_proto_enumTypes[3].Descriptor()
+	return file_leasekeeper_v1_ledger_op_proto_enumTypes[4].Descriptor()
 }
 
 func (Obstacle) Type() protoreflect.EnumType {
-	return &file_leasekeeper_v1_ledger_op_proto_enumTypes[3]
+	return &file_leasekeeper_v1_ledger_op_proto_enumTypes[4]
 }
 
 func (x Obstacle) Number() protoreflect.EnumNumber {
@@ -266,7 +330,7 @@ func (x Obstacle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Obstacle.Descriptor instead.
 func (Obstacle) EnumDescriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{3}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{4}
 }
 
 // LedgerOp is a call of the ledger that the account's leaseholder evaluates. It is alone in its
@@ -284,6 +348,8 @@ type LedgerOp struct {
 	//	*LedgerOp_Balance
 	//	*LedgerOp_Entries
 	//	*LedgerOp_Whole
+	//	*LedgerOp_Leg
+	//	*LedgerOp_Legs
 	Call isLedgerOp_Call `protobuf_oneof:"call"`
 	// How long the caller will wait, if a node has to make further requests for the call. The default is 15 s.
 	TimeoutMillis uint32 `protobuf:"varint,6,opt,name=timeout_millis,json=timeoutMillis,proto3" json:"timeout_millis,omitempty"`
@@ -371,6 +437,24 @@ func (x *LedgerOp) GetWhole() *LedgerCall {
 	return nil
 }
 
+func (x *LedgerOp) GetLeg() *LegOp {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerOp_Leg); ok {
+			return x.Leg
+		}
+	}
+	return nil
+}
+
+func (x *LedgerOp) GetLegs() *Legs {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerOp_Legs); ok {
+			return x.Legs
+		}
+	}
+	return nil
+}
+
 func (x *LedgerOp) GetTimeoutMillis() uint32 {
 	if x != nil {
 		return x.TimeoutMillis
@@ -402,6 +486,16 @@ type LedgerOp_Whole struct {
 	Whole *LedgerCall `protobuf:"bytes,5,opt,name=whole,proto3,oneof"`
 }
 
+type LedgerOp_Leg struct {
+	// The result is in OpResult.posted. It is a commuting part of a transaction, and needs the right to the keys.
+	Leg *LegOp `protobuf:"bytes,7,opt,name=leg,proto3,oneof"`
+}
+
+type LedgerOp_Legs struct {
+	// The result is in OpResult.transaction. Only nodes send it.
+	Legs *Legs `protobuf:"bytes,8,opt,name=legs,proto3,oneof"`
+}
+
 func (*LedgerOp_Posts) isLedgerOp_Call() {}
 
 func (*LedgerOp_Balance) isLedgerOp_Call() {}
@@ -409,6 +503,10 @@ func (*LedgerOp_Balance) isLedgerOp_Call() {}
 func (*LedgerOp_Entries) isLedgerOp_Call() {}
 
 func (*LedgerOp_Whole) isLedgerOp_Call() {}
+
+func (*LedgerOp_Leg) isLedgerOp_Call() {}
+
+func (*LedgerOp_Legs) isLedgerOp_Call() {}
 
 type ReadBalance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -669,6 +767,276 @@ func (x *Post) GetWriter() uint64 {
 	return 0
 }
 
+// LegOp is one account's share of a transfer. Its part votes yes if it can be posted, and its commit
+// cannot then fail. The batch of a part that votes no has not succeeded, and its result says why.
+type LegOp struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its data starts with the transfer's name. It has no time and no hold_millis.
+	Post *Post `protobuf:"bytes,1,opt,name=post,proto3" json:"post,omitempty"`
+	// The currency that the account must have.
+	Currency string  `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
+	Upkeep   *Upkeep `protobuf:"bytes,3,opt,name=upkeep,proto3" json:"upkeep,omitempty"`
+	// These are stored in the entry: see docs/formats.md.
+	OfCapture bool   `protobuf:"varint,4,opt,name=of_capture,json=ofCapture,proto3" json:"of_capture,omitempty"`
+	Count     uint32 `protobuf:"varint,5,opt,name=count,proto3" json:"count,omitempty"`
+	Lead      bool   `protobuf:"varint,6,opt,name=lead,proto3" json:"lead,omitempty"`
+	// The ID of the hold that pays for the leg, and what is known of that.
+	Hold      []byte    `protobuf:"bytes,7,opt,name=hold,proto3" json:"hold,omitempty"`
+	HoldTrace HoldTrace `protobuf:"varint,8,opt,name=hold_trace,json=holdTrace,proto3,enum=leasekeeper.v1.HoldTrace" json:"hold_trace,omitempty"`
+	// The transfer has happened, and a recovery has lost this leg.
+	Mends bool `protobuf:"varint,9,opt,name=mends,proto3" json:"mends,omitempty"`
+	// If one of these is set, the leg makes no entry. It records that the transfer is declined or has
+	// overflowed, which uses up its ID, or else the word for what has stopped it, which does not.
+	Refusal Verdict `protobuf:"varint,10,opt,name=refusal,proto3,enum=leasekeeper.v1.Verdict" json:"refusal,omitempty"`
+	Stopped string  `protobuf:"bytes,11,opt,name=stopped,proto3" json:"stopped,omitempty"`
+	// The part's vote sets this, in its record.
+	Terms         *LegTerms `protobuf:"bytes,12,opt,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LegOp) Reset() {
+	*x = LegOp{}
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegOp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegOp) ProtoMessage() {}
+
+func (x *LegOp) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegOp.ProtoReflect.Descriptor instead.
+func (*LegOp) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LegOp) GetPost() *Post {
+	if x != nil {
+		return x.Post
+	}
+	return nil
+}
+
+func (x *LegOp) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *LegOp) GetUpkeep() *Upkeep {
+	if x != nil {
+		return x.Upkeep
+	}
+	return nil
+}
+
+func (x *LegOp) GetOfCapture() bool {
+	if x != nil {
+		return x.OfCapture
+	}
+	return false
+}
+
+func (x *LegOp) GetCount() uint32 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *LegOp) GetLead() bool {
+	if x != nil {
+		return x.Lead
+	}
+	return false
+}
+
+func (x *LegOp) GetHold() []byte {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+func (x *LegOp) GetHoldTrace() HoldTrace {
+	if x != nil {
+		return x.HoldTrace
+	}
+	return HoldTrace_HOLD_TRACE_OPEN
+}
+
+func (x *LegOp) GetMends() bool {
+	if x != nil {
+		return x.Mends
+	}
+	return false
+}
+
+func (x *LegOp) GetRefusal() Verdict {
+	if x != nil {
+		return x.Refusal
+	}
+	return Verdict_VERDICT_POSTED
+}
+
+func (x *LegOp) GetStopped() string {
+	if x != nil {
+		return x.Stopped
+	}
+	return ""
+}
+
+func (x *LegOp) GetTerms() *LegTerms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
+// LegTerms is what a leg found when it voted, and relies on until it is resolved.
+type LegTerms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The floor that applies.
+	Floor *int64 `protobuf:"zigzag64,1,opt,name=floor,proto3,oneof" json:"floor,omitempty"`
+	// The account has had a hold.
+	Holding bool `protobuf:"varint,2,opt,name=holding,proto3" json:"holding,omitempty"`
+	// The amount and the time of expiry of the leg's hold, if that is open.
+	Held             int64 `protobuf:"varint,3,opt,name=held,proto3" json:"held,omitempty"`
+	ExpiresUnixMilli int64 `protobuf:"varint,4,opt,name=expires_unix_milli,json=expiresUnixMilli,proto3" json:"expires_unix_milli,omitempty"`
+	// As in Vote.
+	Day           int64 `protobuf:"varint,5,opt,name=day,proto3" json:"day,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LegTerms) Reset() {
+	*x = LegTerms{}
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LegTerms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LegTerms) ProtoMessage() {}
+
+func (x *LegTerms) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LegTerms.ProtoReflect.Descriptor instead.
+func (*LegTerms) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LegTerms) GetFloor() int64 {
+	if x != nil && x.Floor != nil {
+		return *x.Floor
+	}
+	return 0
+}
+
+func (x *LegTerms) GetHolding() bool {
+	if x != nil {
+		return x.Holding
+	}
+	return false
+}
+
+func (x *LegTerms) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *LegTerms) GetExpiresUnixMilli() int64 {
+	if x != nil {
+		return x.ExpiresUnixMilli
+	}
+	return 0
+}
+
+func (x *LegTerms) GetDay() int64 {
+	if x != nil {
+		return x.Day
+	}
+	return 0
+}
+
+// Legs posts all the legs of a transfer in one write, or none. The result has not committed
+// if one of them could not vote yes at once, or is in another range.
+type Legs struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each is a LegOp, and the first is in LedgerOp.account.
+	Legs          []*LedgerOp `protobuf:"bytes,1,rep,name=legs,proto3" json:"legs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Legs) Reset() {
+	*x = Legs{}
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Legs) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Legs) ProtoMessage() {}
+
+func (x *Legs) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Legs.ProtoReflect.Descriptor instead.
+func (*Legs) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Legs) GetLegs() []*LedgerOp {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
 // Upkeep is sent by whoever looks after the account beyond its key group, and says what that has found.
 // Its sender also has the account archived as it grows.
 type Upkeep struct {
@@ -684,7 +1052,7 @@ type Upkeep struct {
 
 func (x *Upkeep) Reset() {
 	*x = Upkeep{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +1064,7 @@ func (x *Upkeep) String() string {
 func (*Upkeep) ProtoMessage() {}
 
 func (x *Upkeep) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +1077,7 @@ func (x *Upkeep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upkeep.ProtoReflect.Descriptor instead.
 func (*Upkeep) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{5}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Upkeep) GetCopied() int64 {
@@ -747,14 +1115,16 @@ type Posted struct {
 	// The latest round of archiving that has been copied.
 	Copied int64 `protobuf:"varint,6,opt,name=copied,proto3" json:"copied,omitempty"`
 	// The account has had a hold.
-	Holding       bool `protobuf:"varint,7,opt,name=holding,proto3" json:"holding,omitempty"`
+	Holding bool `protobuf:"varint,7,opt,name=holding,proto3" json:"holding,omitempty"`
+	// For a leg that has been judged and not posted.
+	Terms         *LegTerms `protobuf:"bytes,9,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Posted) Reset() {
 	*x = Posted{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +1136,7 @@ func (x *Posted) String() string {
 func (*Posted) ProtoMessage() {}
 
 func (x *Posted) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +1149,7 @@ func (x *Posted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Posted.ProtoReflect.Descriptor instead.
 func (*Posted) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{6}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Posted) GetAnswers() []*FirstAnswer {
@@ -838,6 +1208,13 @@ func (x *Posted) GetHolding() bool {
 	return false
 }
 
+func (x *Posted) GetTerms() *LegTerms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
 type FirstAnswer struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Verdict Verdict                `protobuf:"varint,1,opt,name=verdict,proto3,enum=leasekeeper.v1.Verdict" json:"verdict,omitempty"`
@@ -855,7 +1232,7 @@ type FirstAnswer struct {
 
 func (x *FirstAnswer) Reset() {
 	*x = FirstAnswer{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +1244,7 @@ func (x *FirstAnswer) String() string {
 func (*FirstAnswer) ProtoMessage() {}
 
 func (x *FirstAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +1257,7 @@ func (x *FirstAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstAnswer.ProtoReflect.Descriptor instead.
 func (*FirstAnswer) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FirstAnswer) GetVerdict() Verdict {
@@ -947,7 +1324,7 @@ type LedgerCall struct {
 
 func (x *LedgerCall) Reset() {
 	*x = LedgerCall{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -959,7 +1336,7 @@ func (x *LedgerCall) String() string {
 func (*LedgerCall) ProtoMessage() {}
 
 func (x *LedgerCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -972,7 +1349,7 @@ func (x *LedgerCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCall.ProtoReflect.Descriptor instead.
 func (*LedgerCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LedgerCall) GetCall() isLedgerCall_Call {
@@ -1134,7 +1511,7 @@ type NoArguments struct {
 
 func (x *NoArguments) Reset() {
 	*x = NoArguments{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1523,7 @@ func (x *NoArguments) String() string {
 func (*NoArguments) ProtoMessage() {}
 
 func (x *NoArguments) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1536,7 @@ func (x *NoArguments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoArguments.ProtoReflect.Descriptor instead.
 func (*NoArguments) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{12}
 }
 
 type TransferCall struct {
@@ -1177,7 +1554,7 @@ type TransferCall struct {
 
 func (x *TransferCall) Reset() {
 	*x = TransferCall{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1566,7 @@ func (x *TransferCall) String() string {
 func (*TransferCall) ProtoMessage() {}
 
 func (x *TransferCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1579,7 @@ func (x *TransferCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferCall.ProtoReflect.Descriptor instead.
 func (*TransferCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransferCall) GetId() []byte {
@@ -1255,7 +1632,7 @@ type LegCall struct {
 
 func (x *LegCall) Reset() {
 	*x = LegCall{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1644,7 @@ func (x *LegCall) String() string {
 func (*LegCall) ProtoMessage() {}
 
 func (x *LegCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1657,7 @@ func (x *LegCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegCall.ProtoReflect.Descriptor instead.
 func (*LegCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LegCall) GetAccount() []byte {
@@ -1322,7 +1699,7 @@ type AccountHint struct {
 
 func (x *AccountHint) Reset() {
 	*x = AccountHint{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1711,7 @@ func (x *AccountHint) String() string {
 func (*AccountHint) ProtoMessage() {}
 
 func (x *AccountHint) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1724,7 @@ func (x *AccountHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountHint.ProtoReflect.Descriptor instead.
 func (*AccountHint) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AccountHint) GetCurrency() string {
@@ -1376,7 +1753,7 @@ type OlderCall struct {
 
 func (x *OlderCall) Reset() {
 	*x = OlderCall{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1765,7 @@ func (x *OlderCall) String() string {
 func (*OlderCall) ProtoMessage() {}
 
 func (x *OlderCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1778,7 @@ func (x *OlderCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OlderCall.ProtoReflect.Descriptor instead.
 func (*OlderCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OlderCall) GetLast() int64 {
@@ -1437,7 +1814,7 @@ type StatementCall struct {
 
 func (x *StatementCall) Reset() {
 	*x = StatementCall{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1449,7 +1826,7 @@ func (x *StatementCall) String() string {
 func (*StatementCall) ProtoMessage() {}
 
 func (x *StatementCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1462,7 +1839,7 @@ func (x *StatementCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementCall.ProtoReflect.Descriptor instead.
 func (*StatementCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{14}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatementCall) GetAfter() *Bookmark {
@@ -1499,7 +1876,7 @@ type Bookmark struct {
 
 func (x *Bookmark) Reset() {
 	*x = Bookmark{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1888,7 @@ func (x *Bookmark) String() string {
 func (*Bookmark) ProtoMessage() {}
 
 func (x *Bookmark) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1901,7 @@ func (x *Bookmark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bookmark.ProtoReflect.Descriptor instead.
 func (*Bookmark) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{15}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Bookmark) GetFirst() int64 {
@@ -1566,7 +1943,7 @@ type PeriodCall struct {
 
 func (x *PeriodCall) Reset() {
 	*x = PeriodCall{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1955,7 @@ func (x *PeriodCall) String() string {
 func (*PeriodCall) ProtoMessage() {}
 
 func (x *PeriodCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1968,7 @@ func (x *PeriodCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodCall.ProtoReflect.Descriptor instead.
 func (*PeriodCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{16}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PeriodCall) GetFrom() int64 {
@@ -1632,7 +2009,7 @@ type LedgerReply struct {
 
 func (x *LedgerReply) Reset() {
 	*x = LedgerReply{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +2021,7 @@ func (x *LedgerReply) String() string {
 func (*LedgerReply) ProtoMessage() {}
 
 func (x *LedgerReply) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +2034,7 @@ func (x *LedgerReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerReply.ProtoReflect.Descriptor instead.
 func (*LedgerReply) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{17}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LedgerReply) GetFailure() string {
@@ -1748,7 +2125,7 @@ type EntryLine struct {
 
 func (x *EntryLine) Reset() {
 	*x = EntryLine{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +2137,7 @@ func (x *EntryLine) String() string {
 func (*EntryLine) ProtoMessage() {}
 
 func (x *EntryLine) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +2150,7 @@ func (x *EntryLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryLine.ProtoReflect.Descriptor instead.
 func (*EntryLine) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{18}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EntryLine) GetSeq() int64 {
@@ -1843,13 +2220,15 @@ var File_leasekeeper_v1_ledger_op_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\n" +
-	"\x1eleasekeeper/v1/ledger_op.proto\x12\x0eleasekeeper.v1\x1a\x1bleasekeeper/v1/ledger.proto\"\xa8\x02\n" +
+	"\x1eleasekeeper/v1/ledger_op.proto\x12\x0eleasekeeper.v1\x1a\x1bleasekeeper/v1/ledger.proto\"\xff\x02\n" +
 	"\bLedgerOp\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12-\n" +
 	"\x05posts\x18\x02 \x01(\v2\x15.leasekeeper.v1.PostsH\x00R\x05posts\x127\n" +
 	"\abalance\x18\x03 \x01(\v2\x1b.leasekeeper.v1.ReadBalanceH\x00R\abalance\x127\n" +
 	"\aentries\x18\x04 \x01(\v2\x1b.leasekeeper.v1.ReadEntriesH\x00R\aentries\x122\n" +
-	"\x05whole\x18\x05 \x01(\v2\x1a.leasekeeper.v1.LedgerCallH\x00R\x05whole\x12%\n" +
+	"\x05whole\x18\x05 \x01(\v2\x1a.leasekeeper.v1.LedgerCallH\x00R\x05whole\x12)\n" +
+	"\x03leg\x18\a \x01(\v2\x15.leasekeeper.v1.LegOpH\x00R\x03leg\x12*\n" +
+	"\x04legs\x18\b \x01(\v2\x14.leasekeeper.v1.LegsH\x00R\x04legs\x12%\n" +
 	"\x0etimeout_millis\x18\x06 \x01(\rR\rtimeoutMillisB\x06\n" +
 	"\x04call\"\r\n" +
 	"\vReadBalance\"M\n" +
@@ -1872,12 +2251,37 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"holdMillis\x12\x16\n" +
 	"\x06writer\x18\a \x01(\x06R\x06writerB\b\n" +
 	"\x06_floorB\r\n" +
-	"\v_unix_milli\"w\n" +
+	"\v_unix_milli\"\xa7\x03\n" +
+	"\x05LegOp\x12(\n" +
+	"\x04post\x18\x01 \x01(\v2\x14.leasekeeper.v1.PostR\x04post\x12\x1a\n" +
+	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12.\n" +
+	"\x06upkeep\x18\x03 \x01(\v2\x16.leasekeeper.v1.UpkeepR\x06upkeep\x12\x1d\n" +
+	"\n" +
+	"of_capture\x18\x04 \x01(\bR\tofCapture\x12\x14\n" +
+	"\x05count\x18\x05 \x01(\rR\x05count\x12\x12\n" +
+	"\x04lead\x18\x06 \x01(\bR\x04lead\x12\x12\n" +
+	"\x04hold\x18\a \x01(\fR\x04hold\x128\n" +
+	"\n" +
+	"hold_trace\x18\b \x01(\x0e2\x19.leasekeeper.v1.HoldTraceR\tholdTrace\x12\x14\n" +
+	"\x05mends\x18\t \x01(\bR\x05mends\x121\n" +
+	"\arefusal\x18\n" +
+	" \x01(\x0e2\x17.leasekeeper.v1.VerdictR\arefusal\x12\x18\n" +
+	"\astopped\x18\v \x01(\tR\astopped\x12.\n" +
+	"\x05terms\x18\f \x01(\v2\x18.leasekeeper.v1.LegTermsR\x05terms\"\x9d\x01\n" +
+	"\bLegTerms\x12\x19\n" +
+	"\x05floor\x18\x01 \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x18\n" +
+	"\aholding\x18\x02 \x01(\bR\aholding\x12\x12\n" +
+	"\x04held\x18\x03 \x01(\x03R\x04held\x12,\n" +
+	"\x12expires_unix_milli\x18\x04 \x01(\x03R\x10expiresUnixMilli\x12\x10\n" +
+	"\x03day\x18\x05 \x01(\x03R\x03dayB\b\n" +
+	"\x06_floor\"4\n" +
+	"\x04Legs\x12,\n" +
+	"\x04legs\x18\x01 \x03(\v2\x18.leasekeeper.v1.LedgerOpR\x04legs\"w\n" +
 	"\x06Upkeep\x12\x16\n" +
 	"\x06copied\x18\x01 \x01(\x03R\x06copied\x12\x18\n" +
 	"\achecked\x18\x02 \x01(\x03R\achecked\x12;\n" +
 	"\vholds_ended\x18\x03 \x01(\x0e2\x1a.leasekeeper.v1.HoldsEndedR\n" +
-	"holdsEnded\"\x94\x02\n" +
+	"holdsEnded\"\xc4\x02\n" +
 	"\x06Posted\x125\n" +
 	"\aanswers\x18\x01 \x03(\v2\x1b.leasekeeper.v1.FirstAnswerR\aanswers\x124\n" +
 	"\bobstacle\x18\x02 \x01(\x0e2\x18.leasekeeper.v1.ObstacleR\bobstacle\x12\x16\n" +
@@ -1886,7 +2290,8 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\awritten\x18\x04 \x01(\x03R\awritten\x12\x14\n" +
 	"\x05added\x18\x05 \x01(\x03R\x05added\x12\x16\n" +
 	"\x06copied\x18\x06 \x01(\x03R\x06copied\x12\x18\n" +
-	"\aholding\x18\a \x01(\bR\aholding\"\xd1\x01\n" +
+	"\aholding\x18\a \x01(\bR\aholding\x12.\n" +
+	"\x05terms\x18\t \x01(\v2\x18.leasekeeper.v1.LegTermsR\x05terms\"\xd1\x01\n" +
 	"\vFirstAnswer\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.leasekeeper.v1.VerdictR\averdict\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x03R\x03seq\x12\x18\n" +
@@ -1967,7 +2372,12 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\rLedgerSupport\x12\x17\n" +
 	"\x13LEDGER_SUPPORT_NONE\x10\x00\x12\x16\n" +
 	"\x12LEDGER_SUPPORT_OPS\x10\x01\x12\x18\n" +
-	"\x14LEDGER_SUPPORT_CALLS\x10\x02*T\n" +
+	"\x14LEDGER_SUPPORT_CALLS\x10\x02*d\n" +
+	"\tHoldTrace\x12\x13\n" +
+	"\x0fHOLD_TRACE_OPEN\x10\x00\x12\x14\n" +
+	"\x10HOLD_TRACE_ENDED\x10\x01\x12\x17\n" +
+	"\x13HOLD_TRACE_ANSWERED\x10\x02\x12\x13\n" +
+	"\x0fHOLD_TRACE_NONE\x10\x03*T\n" +
 	"\n" +
 	"HoldsEnded\x12\x14\n" +
 	"\x10HOLDS_ENDED_NONE\x10\x00\x12\x1b\n" +
@@ -1977,7 +2387,7 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x0eVERDICT_POSTED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_DECLINED\x10\x01\x12\x16\n" +
 	"\x12VERDICT_OVERFLOWED\x10\x02\x12\x14\n" +
-	"\x10VERDICT_CONFLICT\x10\x03*\xa6\x02\n" +
+	"\x10VERDICT_CONFLICT\x10\x03*\xd0\x02\n" +
 	"\bObstacle\x12\x11\n" +
 	"\rOBSTACLE_NONE\x10\x00\x12\x13\n" +
 	"\x0fOBSTACLE_CLOSED\x10\x01\x12\x13\n" +
@@ -1992,7 +2402,9 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x11OBSTACLE_REVISION\x10\n" +
 	"\x12\x15\n" +
 	"\x11OBSTACLE_FORMAT_1\x10\v\x12\x13\n" +
-	"\x0fOBSTACLE_DAMAGE\x10\fB$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
+	"\x0fOBSTACLE_DAMAGE\x10\f\x12\x15\n" +
+	"\x11OBSTACLE_CURRENCY\x10\r\x12\x11\n" +
+	"\rOBSTACLE_HOLD\x10\x0eB$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
 
 var (
 	file_leasekeeper_v1_ledger_op_proto_rawDescOnce sync.Once
@@ -2006,64 +2418,77 @@ func file_leasekeeper_v1_ledger_op_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_ledger_op_proto_rawDescData
 }
 
-var file_leasekeeper_v1_ledger_op_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_leasekeeper_v1_ledger_op_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_leasekeeper_v1_ledger_op_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_leasekeeper_v1_ledger_op_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_leasekeeper_v1_ledger_op_proto_goTypes = []any{
 	(LedgerSupport)(0),    // 0: leasekeeper.v1.LedgerSupport
-	(HoldsEnded)(0),       // 1: leasekeeper.v1.HoldsEnded
-	(Verdict)(0),          // 2: leasekeeper.v1.Verdict
-	(Obstacle)(0),         // 3: leasekeeper.v1.Obstacle
-	(*LedgerOp)(nil),      // 4: leasekeeper.v1.LedgerOp
-	(*ReadBalance)(nil),   // 5: leasekeeper.v1.ReadBalance
-	(*ReadEntries)(nil),   // 6: leasekeeper.v1.ReadEntries
-	(*Posts)(nil),         // 7: leasekeeper.v1.Posts
-	(*Post)(nil),          // 8: leasekeeper.v1.Post
-	(*Upkeep)(nil),        // 9: leasekeeper.v1.Upkeep
-	(*Posted)(nil),        // 10: leasekeeper.v1.Posted
-	(*FirstAnswer)(nil),   // 11: leasekeeper.v1.FirstAnswer
-	(*LedgerCall)(nil),    // 12: leasekeeper.v1.LedgerCall
-	(*NoArguments)(nil),   // 13: leasekeeper.v1.NoArguments
-	(*TransferCall)(nil),  // 14: leasekeeper.v1.TransferCall
-	(*LegCall)(nil),       // 15: leasekeeper.v1.LegCall
-	(*AccountHint)(nil),   // 16: leasekeeper.v1.AccountHint
-	(*OlderCall)(nil),     // 17: leasekeeper.v1.OlderCall
-	(*StatementCall)(nil), // 18: leasekeeper.v1.StatementCall
-	(*Bookmark)(nil),      // 19: leasekeeper.v1.Bookmark
-	(*PeriodCall)(nil),    // 20: leasekeeper.v1.PeriodCall
-	(*LedgerReply)(nil),   // 21: leasekeeper.v1.LedgerReply
-	(*EntryLine)(nil),     // 22: leasekeeper.v1.EntryLine
-	(*Account)(nil),       // 23: leasekeeper.v1.Account
+	(HoldTrace)(0),        // 1: leasekeeper.v1.HoldTrace
+	(HoldsEnded)(0),       // 2: leasekeeper.v1.HoldsEnded
+	(Verdict)(0),          // 3: leasekeeper.v1.Verdict
+	(Obstacle)(0),         // 4: leasekeeper.v1.Obstacle
+	(*LedgerOp)(nil),      // 5: leasekeeper.v1.LedgerOp
+	(*ReadBalance)(nil),   // 6: leasekeeper.v1.ReadBalance
+	(*ReadEntries)(nil),   // 7: leasekeeper.v1.ReadEntries
+	(*Posts)(nil),         // 8: leasekeeper.v1.Posts
+	(*Post)(nil),          // 9: leasekeeper.v1.Post
+	(*LegOp)(nil),         // 10: leasekeeper.v1.LegOp
+	(*LegTerms)(nil),      // 11: leasekeeper.v1.LegTerms
+	(*Legs)(nil),          // 12: leasekeeper.v1.Legs
+	(*Upkeep)(nil),        // 13: leasekeeper.v1.Upkeep
+	(*Posted)(nil),        // 14: leasekeeper.v1.Posted
+	(*FirstAnswer)(nil),   // 15: leasekeeper.v1.FirstAnswer
+	(*LedgerCall)(nil),    // 16: leasekeeper.v1.LedgerCall
+	(*NoArguments)(nil),   // 17: leasekeeper.v1.NoArguments
+	(*TransferCall)(nil),  // 18: leasekeeper.v1.TransferCall
+	(*LegCall)(nil),       // 19: leasekeeper.v1.LegCall
+	(*AccountHint)(nil),   // 20: leasekeeper.v1.AccountHint
+	(*OlderCall)(nil),     // 21: leasekeeper.v1.OlderCall
+	(*StatementCall)(nil), // 22: leasekeeper.v1.StatementCall
+	(*Bookmark)(nil),      // 23: leasekeeper.v1.Bookmark
+	(*PeriodCall)(nil),    // 24: leasekeeper.v1.PeriodCall
+	(*LedgerReply)(nil),   // 25: leasekeeper.v1.LedgerReply
+	(*EntryLine)(nil),     // 26: leasekeeper.v1.EntryLine
+	(*Account)(nil),       // 27: leasekeeper.v1.Account
 }
 var file_leasekeeper_v1_ledger_op_proto_depIdxs = []int32{
-	7,  // 0: leasekeeper.v1.LedgerOp.posts:type_name -> leasekeeper.v1.Posts
-	5,  // 1: leasekeeper.v1.LedgerOp.balance:type_name -> leasekeeper.v1.ReadBalance
-	6,  // 2: leasekeeper.v1.LedgerOp.entries:type_name -> leasekeeper.v1.ReadEntries
-	12, // 3: leasekeeper.v1.LedgerOp.whole:type_name -> leasekeeper.v1.LedgerCall
-	8,  // 4: leasekeeper.v1.Posts.posts:type_name -> leasekeeper.v1.Post
-	9,  // 5: leasekeeper.v1.Posts.upkeep:type_name -> leasekeeper.v1.Upkeep
-	1,  // 6: leasekeeper.v1.Upkeep.holds_ended:type_name -> leasekeeper.v1.HoldsEnded
-	11, // 7: leasekeeper.v1.Posted.answers:type_name -> leasekeeper.v1.FirstAnswer
-	3,  // 8: leasekeeper.v1.Posted.obstacle:type_name -> leasekeeper.v1.Obstacle
-	2,  // 9: leasekeeper.v1.FirstAnswer.verdict:type_name -> leasekeeper.v1.Verdict
-	14, // 10: leasekeeper.v1.LedgerCall.transfer:type_name -> leasekeeper.v1.TransferCall
-	13, // 11: leasekeeper.v1.LedgerCall.close:type_name -> leasekeeper.v1.NoArguments
-	13, // 12: leasekeeper.v1.LedgerCall.state:type_name -> leasekeeper.v1.NoArguments
-	17, // 13: leasekeeper.v1.LedgerCall.older:type_name -> leasekeeper.v1.OlderCall
-	18, // 14: leasekeeper.v1.LedgerCall.statement:type_name -> leasekeeper.v1.StatementCall
-	20, // 15: leasekeeper.v1.LedgerCall.period:type_name -> leasekeeper.v1.PeriodCall
-	15, // 16: leasekeeper.v1.TransferCall.legs:type_name -> leasekeeper.v1.LegCall
-	16, // 17: leasekeeper.v1.LegCall.hint:type_name -> leasekeeper.v1.AccountHint
-	19, // 18: leasekeeper.v1.StatementCall.after:type_name -> leasekeeper.v1.Bookmark
-	11, // 19: leasekeeper.v1.LedgerReply.receipts:type_name -> leasekeeper.v1.FirstAnswer
-	16, // 20: leasekeeper.v1.LedgerReply.hints:type_name -> leasekeeper.v1.AccountHint
-	23, // 21: leasekeeper.v1.LedgerReply.account:type_name -> leasekeeper.v1.Account
-	22, // 22: leasekeeper.v1.LedgerReply.entries:type_name -> leasekeeper.v1.EntryLine
-	19, // 23: leasekeeper.v1.LedgerReply.bookmark:type_name -> leasekeeper.v1.Bookmark
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	8,  // 0: leasekeeper.v1.LedgerOp.posts:type_name -> leasekeeper.v1.Posts
+	6,  // 1: leasekeeper.v1.LedgerOp.balance:type_name -> leasekeeper.v1.ReadBalance
+	7,  // 2: leasekeeper.v1.LedgerOp.entries:type_name -> leasekeeper.v1.ReadEntries
+	16, // 3: leasekeeper.v1.LedgerOp.whole:type_name -> leasekeeper.v1.LedgerCall
+	10, // 4: leasekeeper.v1.LedgerOp.leg:type_name -> leasekeeper.v1.LegOp
+	12, // 5: leasekeeper.v1.LedgerOp.legs:type_name -> leasekeeper.v1.Legs
+	9,  // 6: leasekeeper.v1.Posts.posts:type_name -> leasekeeper.v1.Post
+	13, // 7: leasekeeper.v1.Posts.upkeep:type_name -> leasekeeper.v1.Upkeep
+	9,  // 8: leasekeeper.v1.LegOp.post:type_name -> leasekeeper.v1.Post
+	13, // 9: leasekeeper.v1.LegOp.upkeep:type_name -> leasekeeper.v1.Upkeep
+	1,  // 10: leasekeeper.v1.LegOp.hold_trace:type_name -> leasekeeper.v1.HoldTrace
+	3,  // 11: leasekeeper.v1.LegOp.refusal:type_name -> leasekeeper.v1.Verdict
+	11, // 12: leasekeeper.v1.LegOp.terms:type_name -> leasekeeper.v1.LegTerms
+	5,  // 13: leasekeeper.v1.Legs.legs:type_name -> leasekeeper.v1.LedgerOp
+	2,  // 14: leasekeeper.v1.Upkeep.holds_ended:type_name -> leasekeeper.v1.HoldsEnded
+	15, // 15: leasekeeper.v1.Posted.answers:type_name -> leasekeeper.v1.FirstAnswer
+	4,  // 16: leasekeeper.v1.Posted.obstacle:type_name -> leasekeeper.v1.Obstacle
+	11, // 17: leasekeeper.v1.Posted.terms:type_name -> leasekeeper.v1.LegTerms
+	3,  // 18: leasekeeper.v1.FirstAnswer.verdict:type_name -> leasekeeper.v1.Verdict
+	18, // 19: leasekeeper.v1.LedgerCall.transfer:type_name -> leasekeeper.v1.TransferCall
+	17, // 20: leasekeeper.v1.LedgerCall.close:type_name -> leasekeeper.v1.NoArguments
+	17, // 21: leasekeeper.v1.LedgerCall.state:type_name -> leasekeeper.v1.NoArguments
+	21, // 22: leasekeeper.v1.LedgerCall.older:type_name -> leasekeeper.v1.OlderCall
+	22, // 23: leasekeeper.v1.LedgerCall.statement:type_name -> leasekeeper.v1.StatementCall
+	24, // 24: leasekeeper.v1.LedgerCall.period:type_name -> leasekeeper.v1.PeriodCall
+	19, // 25: leasekeeper.v1.TransferCall.legs:type_name -> leasekeeper.v1.LegCall
+	20, // 26: leasekeeper.v1.LegCall.hint:type_name -> leasekeeper.v1.AccountHint
+	23, // 27: leasekeeper.v1.StatementCall.after:type_name -> leasekeeper.v1.Bookmark
+	15, // 28: leasekeeper.v1.LedgerReply.receipts:type_name -> leasekeeper.v1.FirstAnswer
+	20, // 29: leasekeeper.v1.LedgerReply.hints:type_name -> leasekeeper.v1.AccountHint
+	27, // 30: leasekeeper.v1.LedgerReply.account:type_name -> leasekeeper.v1.Account
+	26, // 31: leasekeeper.v1.LedgerReply.entries:type_name -> leasekeeper.v1.EntryLine
+	23, // 32: leasekeeper.v1.LedgerReply.bookmark:type_name -> leasekeeper.v1.Bookmark
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_op_proto_init() }
@@ -2077,9 +2502,12 @@ func file_leasekeeper_v1_ledger_op_proto_init() {
 		(*LedgerOp_Balance)(nil),
 		(*LedgerOp_Entries)(nil),
 		(*LedgerOp_Whole)(nil),
+		(*LedgerOp_Leg)(nil),
+		(*LedgerOp_Legs)(nil),
 	}
 	file_leasekeeper_v1_ledger_op_proto_msgTypes[4].OneofWrappers = []any{}
-	file_leasekeeper_v1_ledger_op_proto_msgTypes[8].OneofWrappers = []any{
+	file_leasekeeper_v1_ledger_op_proto_msgTypes[6].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_op_proto_msgTypes[11].OneofWrappers = []any{
 		(*LedgerCall_Transfer)(nil),
 		(*LedgerCall_Void)(nil),
 		(*LedgerCall_Open)(nil),
@@ -2090,15 +2518,15 @@ func file_leasekeeper_v1_ledger_op_proto_init() {
 		(*LedgerCall_Statement)(nil),
 		(*LedgerCall_Period)(nil),
 	}
-	file_leasekeeper_v1_ledger_op_proto_msgTypes[11].OneofWrappers = []any{}
-	file_leasekeeper_v1_ledger_op_proto_msgTypes[18].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_op_proto_msgTypes[14].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_op_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_ledger_op_proto_rawDesc), len(file_leasekeeper_v1_ledger_op_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   19,
+			NumEnums:      5,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -25,8 +25,7 @@ var (
 	ErrCurrency = errors.New("wrong currency")
 )
 
-// currencyKey has the account's currency. It is missing until Open, and then never changes.
-const currencyKey = "}/currency"
+const currencyKey = account.CurrencyKey
 
 const closedMark = account.ClosedMark
 

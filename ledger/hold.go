@@ -46,7 +46,7 @@ type HoldState string
 // A hold is open until it reaches exactly one of the other states.
 const (
 	HoldOpen     HoldState = account.WordOpen
-	HoldCaptured HoldState = "captured"
+	HoldCaptured HoldState = account.WordCaptured
 	HoldVoided   HoldState = "voided"
 	HoldExpired  HoldState = "expired"
 )
@@ -151,7 +151,7 @@ func (l *Ledger) capture(ctx context.Context, m Merchant, holdID string, t Trans
 	}
 	held := &storedHold{id: holdID}
 	s.legs[payer].capturing = held
-	receipts, err := s.run(ctx, true)
+	receipts, err := s.run(ctx, !s.typed || !s.guessCurrencies())
 	if err == nil && receipts[payer].Repeat && held.amount > 0 {
 		// A restore of part of the account may have brought the hold back without its end, and it would pay again.
 		_, err = l.kv.Do(ctx, client.Batch{Then: m.keys().endHold(*held, HoldCaptured)})

@@ -201,10 +201,22 @@ func randomCall(r *rand.Rand, m, other Merchant) func(context.Context, *twin) st
 		return p
 	}
 	p, more, lasts := posting(), []Posting{posting(), posting(), posting()}, time.Duration(1+r.IntN(3))*time.Hour
-	transfer := Transfer{ID: p.ID, Legs: []Leg{{Merchant: m, Amount: -10, Floor: p.Floor}, {Merchant: other, Amount: 10}}}
-	kind := r.IntN(46)
+	transfer := Transfer{ID: p.ID, Data: p.Data, Legs: []Leg{{Merchant: m, Amount: -10, Floor: p.Floor}, {Merchant: other, Amount: 10}}}
+	if amount := more[1].Amount; r.IntN(2) == 0 && amount != math.MinInt64 {
+		transfer.Legs = []Leg{{Merchant: other, Amount: -amount}, {Merchant: m, Amount: amount, Floor: p.Floor}}
+	}
+	kind := r.IntN(60)
 	return func(ctx context.Context, w *twin) string {
 		switch l := w.books; {
+		case kind >= 56:
+			return show(l.Transfer(ctx, transfer))
+		case kind >= 52:
+			held, err := l.Hold(ctx, m, Hold{ID: more[0].ID, Amount: 20, For: lasts})
+			return show(held, err) + show(l.Capture(ctx, m, more[0].ID, transfer))
+		case kind >= 49:
+			return show(l.Capture(ctx, m, more[0].ID, transfer))
+		case kind >= 46:
+			return show(l.Open(ctx, m, "EUR"))
 		case kind < 14:
 			return show(l.Post(ctx, m, p))
 		case kind < 18 && l.typed():
@@ -290,13 +302,13 @@ func compareTwins(t *testing.T, old, tried *twin, number uint32, seed uint64) {
 			_, _ = w.books.releaseUncontested(t.Context(), m)
 			check(t, w.books.Wait(t.Context()))
 		}
-		if want, got := old.dump(t, m), tried.dump(t, m); !slices.Equal(want, got) {
+		if want, got := append(old.dump(t, m), old.dump(t, other)...), append(tried.dump(t, m), tried.dump(t, other)...); !slices.Equal(want, got) {
 			t.Fatalf("seed %d, call %d: only the holder has stored %v, and only the general batch %v", seed, step, without(got, want), without(want, got))
 		}
 	}
 }
 
-// Until an upgrade is final, posts and holds are the general batches of release 0.4.
+// Until an upgrade is final, posts, holds and transfers are the general batches of release 0.4.
 func FuzzTheHolderAnswersAndStoresAsTheGeneralBatchDoes(f *testing.F) {
 	for seed := range uint64(60) {
 		f.Add(seed)

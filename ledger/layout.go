@@ -123,13 +123,12 @@ func timingOf(value []byte) timing {
 // templateRoom is the most that entryTemplate puts before the ID of a valid posting.
 const templateRoom = len(entryTag + "  0253402300799999 -9223372036854775808 128 ")
 
-// captureMark starts the IDLENGTH of each leg of a capture. Earlier releases read the same number.
-const captureMark = "0"
+const captureMark = account.CaptureMark
 
 func entryTemplate(p Posting, whose timing, ofCapture bool, count legCount) []byte {
 	b := append(make([]byte, 0, templateRoom+count.legs+len(p.ID)+len(p.Data)), entryTag+"  "...)
 	b = account.AppendPadded(b, max(0, p.Time.UnixMilli()), int(whose))
-	b = append(count.appendAmount(append(b, ' '), p.Amount), ' ')
+	b = append(account.AppendCounted(append(b, ' '), p.Amount, count.legs, count.lead), ' ')
 	if ofCapture {
 		b = append(b, captureMark...)
 	}

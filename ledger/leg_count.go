@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
-	"strconv"
 )
 
 // legCount is what an entry says of its transfer's other legs. It is zero where the amounts show every
@@ -38,19 +37,6 @@ func (c legCount) share() int {
 		return c.legs - 1
 	}
 	return -min(c.legs, 1)
-}
-
-func (c legCount) appendAmount(b []byte, amount int64) []byte {
-	magnitude := uint64(amount)
-	if amount < 0 {
-		b, magnitude = append(b, '-'), -magnitude
-	} else if c.lead {
-		b = append(b, '+')
-	}
-	for range c.legs {
-		b = append(b, '0')
-	}
-	return strconv.AppendUint(b, magnitude, 10)
 }
 
 // legCountOf takes an entry's value from the start of its AMOUNT.

@@ -15,7 +15,7 @@ func FuzzAnAmountKeepsItsValueAndItsCountOfLegs(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, amount int64, legs uint8, lead bool, rest []byte) {
 		count := legCount{int(legs), lead && amount >= 0}
-		text := count.appendAmount(nil, amount)
+		text := account.AppendCounted(nil, amount, count.legs, count.lead)
 		earlier, err := strconv.ParseInt(string(text), 10, 64) // This is how releases 0.2 and 0.3 read it.
 		value, got := append(append(text, ' '), rest...), int64(0)
 		if _, ok := account.CutNumbers(value, &got); !ok || err != nil || got != amount || earlier != amount || legCountOf(value) != count {

@@ -15,7 +15,7 @@ type callKind string
 
 const (
 	kindPost callKind = account.WordPost
-	kindLeg  callKind = "leg"
+	kindLeg  callKind = account.WordLeg
 )
 
 func kindNoteID(id string) string { return account.KindNote + id }

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/api"
 )
 
 // mend posts the legs that a transfer lacks, which have just been read. They are either lost, or about to be posted by the
@@ -42,6 +42,7 @@ func (s *settlement) mend(ctx context.Context) error {
 			return postable[0].lost(fmt.Sprintf("an account has since been opened in another currency (%v)", err))
 		}
 	}
+	s.mending = true
 	return s.transact(ctx, postable)
 }
 
@@ -57,24 +58,13 @@ func (l *Ledger) checkMendable(ctx context.Context, g *leg) (bool, error) {
 	case g.capturing != nil && g.capturing.amount == 0:
 		return l.traceHold(ctx, g)
 	}
+	g.trace = api.HoldTrace_HOLD_TRACE_OPEN
 	return true, nil
 }
 
 func (g *leg) lost(and string) error {
 	return g.m.damaged("it has lost its leg of transfer %q, and %s", g.ID, and)
 }
-
-// holdTrace is what an account has of a hold that is not open, though a capture of it lacks its leg there.
-type holdTrace int
-
-const (
-	// tracedToItsEnd is a hold that can never be open again.
-	tracedToItsEnd holdTrace = iota
-	// tracedToItsAnswer is one that has been declined, or else placed since it was read.
-	tracedToItsAnswer
-	// untraced is one that a repeat would place again.
-	untraced
-)
 
 // traceHold sets g's trace. It reports false after an error, or if the account must be read again.
 func (l *Ledger) traceHold(ctx context.Context, g *leg) (bool, error) {
@@ -86,25 +76,12 @@ func (l *Ledger) traceHold(ctx context.Context, g *leg) (bool, error) {
 		}
 		return false, g.lost(fmt.Sprintf("hold %q is on record as captured. It has since paid another capture, or a restore of part of the account left only that record of this one", id))
 	case !errors.Is(err, ErrNoHold):
-		g.trace = tracedToItsEnd
+		g.trace = api.HoldTrace_HOLD_TRACE_ENDED
 		return err == nil, err
 	}
 	_, err := l.history(g.m).recordOfID(ctx, holdAnswerID(id))
-	if g.trace = tracedToItsAnswer; errors.Is(err, ErrNotFound) {
-		g.trace, err = untraced, nil
+	if g.trace = api.HoldTrace_HOLD_TRACE_ANSWERED; errors.Is(err, ErrNotFound) {
+		g.trace, err = api.HoldTrace_HOLD_TRACE_NONE, nil
 	}
 	return err == nil, err
-}
-
-// endLostHold adds to a leg's batch what keeps a hold that is not open from paying a second time.
-func (g *leg) endLostHold(b *client.Batch) {
-	answer, end := holdAnswerID(g.capturing.id), holdEndID(g.capturing.id)
-	switch g.trace {
-	case tracedToItsEnd:
-	case tracedToItsAnswer:
-		b.If = append(b.If, client.Missing(g.id(openHolds, g.capturing.id)), client.Missing(g.id(liveIDs, end)))
-	case untraced:
-		b.If = append(b.If, client.Missing(g.id(liveIDs, answer)))
-		b.Then = append(append(b.Then, g.note(answer, string(HoldCaptured))...), g.note(end, string(HoldCaptured))...)
-	}
 }

@@ -3,11 +3,10 @@ package ledger
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
-	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // Several things can stop a transfer for good, and more come true as time passes. So the first that is given as an answer
@@ -24,7 +23,7 @@ const accountClosed obstacle = "closed"
 var obstacles = []obstacle{accountClosed, obstacle(HoldCaptured), obstacle(HoldVoided), obstacle(HoldExpired), obstacle(holdDeclined)}
 
 // obstacleNoteID names the whole call, since a leg's content covers the transfer's name.
-func (g *leg) obstacleNoteID() string { return fmt.Sprintf("%s!%x", notePrefix, g.content) }
+func (g *leg) obstacleNoteID() string { return fmt.Sprintf("%s%x", account.StopNote, g.content) }
 
 // stoppedBy returns the answer for an obstacle.
 func (s *settlement) stoppedBy(o obstacle) error {
@@ -54,18 +53,18 @@ func (s *settlement) checkNotStopped(ctx context.Context) error {
 
 // stop is refuse for an obstacle.
 func (s *settlement) stop(ctx context.Context, o obstacle) error {
-	return s.refuse(ctx, s.stoppedBy(o), func(g *leg) []client.Op { return g.note(g.obstacleNoteID(), string(o)) })
+	return s.refuse(ctx, s.stoppedBy(o), "", o)
 }
 
 // decline is refuse for the leg that was short.
 func (s *settlement) decline(ctx context.Context) error {
 	answer := fmt.Errorf("%w in %s", s.why.err(), s.short.m.Name())
 	s.short = nil
-	return s.refuse(ctx, answer, func(g *leg) []client.Op { return g.refuse(g.id(liveIDs, g.ID), s.why) })
+	return s.refuse(ctx, answer, s.why, "")
 }
 
-// refuse returns answer once it has been recorded, or else an earlier refusal. If it returns nil, the accounts must be read.
-func (s *settlement) refuse(ctx context.Context, answer error, record func(*leg) []client.Op) error {
+// refuse returns answer once it has been recorded as why or o, or else an earlier refusal. If it returns nil, the accounts must be read.
+func (s *settlement) refuse(ctx context.Context, answer error, why refusal, o obstacle) error {
 	if err := s.checkNotStopped(ctx); err != nil {
 		return err
 	}
@@ -73,25 +72,12 @@ func (s *settlement) refuse(ctx context.Context, answer error, record func(*leg)
 	if len(legs) == 0 {
 		return answer
 	}
-	parts := make([]client.Part, len(legs))
-	for i, g := range legs {
-		parts[i] = client.Part{Commuting: true, Batch: client.Batch{
-			If:   g.conditions(g.id(liveIDs, g.ID), g.keys.head(), client.Missing(g.id(liveIDs, g.obstacleNoteID()))),
-			Then: append(g.upkeep(), record(g)...),
-		}}
+	record := s.recordGeneral
+	if s.typed {
+		record = s.record
 	}
-	switch result, err := s.l.transactor.Transact(ctx, parts...); {
-	case isArithmetic(err):
-		return nil
-	case err != nil:
+	if recorded, err := record(ctx, legs, why, o); err != nil || !recorded {
 		return err
-	case !s.committed(legs, result, 0):
-		return nil
 	}
 	return answer
-}
-
-// isArithmetic reports whether one of a transaction's adds has undone it.
-func isArithmetic(err error) bool {
-	return errors.Is(err, client.ErrOutOfBounds) || errors.Is(err, client.ErrOverflow) || errors.Is(err, client.ErrNotInteger)
 }

@@ -15,7 +15,7 @@ import (
 
 const (
 	// MaxLegs is the most accounts that one transfer may have.
-	MaxLegs = 100
+	MaxLegs = account.MaxLegs
 	// maxTransferData bounds a transfer's data times its legs, since every leg stores the data.
 	maxTransferData = 1_000_000
 )

@@ -135,7 +135,7 @@ func (r *run) next(i int, verdict api.Verb) *api.Request {
 	default:
 		step = &api.Step{Verb: verdict}
 		if verdict == api.Verb_VERB_COMMIT || verdict == api.Verb_VERB_SETTLE_COMMIT {
-			step.CommitTime = int64(r.poll.CommitTime())
+			step.CommitTime, step.CommitDay = int64(r.poll.CommitTime()), r.poll.CommitDay()
 		}
 	}
 	step.Group, step.Digest, p.sent = p.group, r.digest, step.Verb

@@ -36,6 +36,10 @@ func Check(op *api.LedgerOp) error {
 		return nil
 	case *api.LedgerOp_Whole:
 		return checkLegs(op.Account, call.Whole.GetTransfer())
+	case *api.LedgerOp_Leg:
+		return checkLeg(op.Account, call.Leg)
+	case *api.LedgerOp_Legs:
+		return checkLegsAtOnce(op.Account, call.Legs.GetLegs())
 	}
 	return errors.New("the ledger's call is empty, or of a kind that this version does not know")
 }

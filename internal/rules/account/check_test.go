@@ -82,6 +82,12 @@ func (g group) Put(key, value []byte, writer uint64) error {
 	return nil
 }
 
+func (g group) Delete(key []byte) error {
+	g.use(key)
+	delete(g.stored, string(key))
+	return nil
+}
+
 func (group) HasAny(_, _ []byte) (bool, error) { return false, nil }
 func (group) Room(capacity int) []byte         { return make([]byte, 0, capacity) }
 

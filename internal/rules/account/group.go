@@ -13,6 +13,8 @@ type Group interface {
 	Get(key []byte) (Stored, error)
 	// Put may keep key and value.
 	Put(key, value []byte, writer uint64) error
+	// Delete may keep key.
+	Delete(key []byte) error
 	// HasAny reports whether there is a key from start up to end.
 	HasAny(start, end []byte) (bool, error)
 	// Room returns an empty slice of the given capacity, which lasts as long as the operation.

@@ -27,15 +27,18 @@ const (
 	// FenceKey had the archive's mark in format 1, and now has Fence.
 	FenceKey = "}/archived"
 
+	// CurrencyKey is missing until the account is opened with a currency, and then never changes.
+	CurrencyKey = "}/currency"
+
 	// TodayKey has the day of the latest mark.
 	TodayKey = "}/today"
 	DayMarks = "}/day/" // + the day: the number of the latest entry when the mark was made
 
 	// FundsKey has a holding account's counters.
 	FundsKey = "}/funds"
-	// OpenHolds has "AMOUNT EXPIRES". A capture cannot delete, so it leaves an amount of 0 for a moment.
+	// OpenHolds has "AMOUNT EXPIRES". A capture of release 0.4 cannot delete, so it leaves an amount of 0 for a moment.
 	OpenHolds = "}/hold/" // + ID
-	// DueHolds has the amounts in the order in which the holds expire. A capture leaves 0 there too.
+	// DueHolds has the amounts in the order in which the holds expire. Such a capture leaves 0 there too.
 	DueHolds = "}/due/" // + EXPIRES + ID
 )
 
@@ -114,6 +117,23 @@ const (
 	WidthOfPoster = 16
 )
 
+// CaptureMark starts the IDLENGTH of each leg of a capture.
+const CaptureMark = "0"
+
+// AppendCounted appends the AMOUNT of a leg, with a + if it is the lead and a 0 for each leg that it counts.
+func AppendCounted(b []byte, amount int64, legs int, lead bool) []byte {
+	magnitude := uint64(amount)
+	if amount < 0 {
+		b, magnitude = append(b, '-'), -magnitude
+	} else if lead {
+		b = append(b, '+')
+	}
+	for range legs {
+		b = append(b, '0')
+	}
+	return strconv.AppendUint(b, magnitude, 10)
+}
+
 // The record of an ID is "SEQ BALANCE DIGEST", or one of these and the digest.
 const (
 	Declined   = "declined "
@@ -132,12 +152,16 @@ const (
 	HoldAnswerNote  = NotePrefix + "?"
 	HoldDeclineNote = NotePrefix + "-"
 	HoldEndNote     = NotePrefix + "."
+	// StopNote says what has stopped a transfer for good. It precedes the leg's digest, in hexadecimal.
+	StopNote = NotePrefix + "!"
 )
 
 // The words of those notes.
 const (
 	WordPost     = "post"
+	WordLeg      = "leg"
 	WordOpen     = "open"
+	WordCaptured = "captured"
 	WordDeclined = "declined"
 )
 

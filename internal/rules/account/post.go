@@ -187,7 +187,7 @@ func (b *book) post(p *api.Post, writer uint64, answer *api.FirstAnswer) (_ api.
 	return api.Obstacle_OBSTACLE_NONE, Stored{}, nil
 }
 
-// newPost is a post or a hold, with what follows from it.
+// newPost is a post, a hold or a leg, with what follows from it.
 type newPost struct {
 	*api.Post
 	writer uint64
@@ -196,16 +196,21 @@ type newPost struct {
 	content Digest
 	// change is what it adds to the spendable sum, and size to the count of bytes written.
 	change, size int64
+	// floor is the one that applies, and day the one that its entry is to have. A leg's vote keeps both as judge leaves them.
+	floor *int64
+	day   int64
+	// leg is nil unless it is one.
+	leg *api.LegOp
 }
 
 func (n *newPost) isHold() bool { return n.HoldMillis != 0 }
 
 func (b *book) newPost(p *api.Post, writer uint64) newPost {
 	if p.HoldMillis == 0 {
-		return newPost{p, writer, b.withID(IDs, p.Id), DigestOf(p.Amount, p.Data), p.Amount, Size(len(p.Id), len(p.Data))}
+		return newPost{Post: p, writer: writer, floor: p.Floor, idKey: b.withID(IDs, p.Id), content: DigestOf(p.Amount, p.Data), change: p.Amount, size: Size(len(p.Id), len(p.Data))}
 	}
 	size := 2 * Size(len(HoldAnswerNote)+len(p.Id), 0) // That counts the record of its end too.
-	return newPost{p, writer, b.withID(IDs+HoldAnswerNote, p.Id), DigestOf(p.Amount, []byte(WordDeclined)), -p.Amount, size}
+	return newPost{Post: p, writer: writer, floor: p.Floor, idKey: b.withID(IDs+HoldAnswerNote, p.Id), content: DigestOf(p.Amount, []byte(WordDeclined)), change: -p.Amount, size: size}
 }
 
 // repeat answers n from the record of its ID, and reports whether it could read that.
@@ -238,7 +243,7 @@ func (b *book) decide(n *newPost, answer *api.FirstAnswer) (api.Obstacle, error)
 		return obstacle, err
 	}
 	var refused, today [1]int64
-	sound := fits(*b.written(), n.size) && 0 <= b.head[SeqField] && b.head[SeqField] < MaxSeq
+	sound := b.hasRoomFor(n)
 	if sound && (n.isHold() || answer.Verdict != api.Verdict_VERDICT_POSTED) {
 		sound, err = b.counters(RefusedKey, refused[:])
 	}
@@ -268,7 +273,12 @@ func (b *book) decide(n *newPost, answer *api.FirstAnswer) (api.Obstacle, error)
 	return api.Obstacle_OBSTACLE_NONE, err
 }
 
-// judge sets the verdict of a post whose ID is unused, or returns its obstacle.
+// hasRoomFor reports whether the counters that n raises can be raised.
+func (b *book) hasRoomFor(n *newPost) bool {
+	return fits(*b.written(), n.size) && 0 <= b.head[SeqField] && b.head[SeqField] < MaxSeq
+}
+
+// judge sets the verdict of a post, a hold or a leg whose ID is unused, or returns its obstacle.
 func (b *book) judge(n *newPost, answer *api.FirstAnswer) (api.Obstacle, error) {
 	upkeep := b.call.Upkeep
 	switch {
@@ -281,7 +291,7 @@ func (b *book) judge(n *newPost, answer *api.FirstAnswer) (api.Obstacle, error) 
 	}
 
 	// A hold that has expired must not cause a decline, or count towards the limit.
-	short, ifExpired := n.Floor != nil && sumIsBelow(b.spendable(), n.change, *n.Floor), api.Obstacle_OBSTACLE_NONE
+	short, ifExpired := n.floor != nil && sumIsBelow(b.spendable(), n.change, *n.floor), api.Obstacle_OBSTACLE_NONE
 	if short && b.holding && upkeep.GetHoldsEnded() < api.HoldsEnded_HOLDS_ENDED_ALL {
 		ifExpired = api.Obstacle_OBSTACLE_SHORT
 	} else if n.isHold() && upkeep.GetHoldsEnded() < api.HoldsEnded_HOLDS_ENDED_UNCONTESTED {
@@ -330,6 +340,8 @@ func (b *book) writeEntry(n *newPost, answer *api.FirstAnswer) error {
 	unixMilli, width := b.at.UnixMilli, WidthOfCommit
 	if n.UnixMilli != nil {
 		unixMilli, width = *n.UnixMilli, WidthOfPoster
+	} else if n.leg != nil {
+		width = WidthOfLeg
 	}
 	b.head[SeqField]++
 	b.head[BalanceField] += n.Amount
@@ -339,10 +351,15 @@ func (b *book) writeEntry(n *newPost, answer *api.FirstAnswer) error {
 	}
 	answer.Seq, answer.Balance = b.head[SeqField], b.head[BalanceField]
 
-	entry := append(b.Room(len(EntryTag)+5*maxNumberBytes+len(n.Id)+len(n.Data)), EntryTag...)
+	entry := append(b.Room(len(EntryTag)+5*maxNumberBytes+int(n.leg.GetCount())+len(n.Id)+len(n.Data)), EntryTag...)
 	entry = append(appendCounters(entry, answer.Balance, b.head[LatestField]), ' ')
 	entry = append(AppendPadded(entry, unixMilli, width), ' ')
-	entry = append(appendCounters(entry, n.Amount, int64(len(n.Id))), ' ')
+	if n.leg != nil {
+		entry = appendLegAmount(entry, n.leg)
+	} else {
+		entry = append(appendCounters(entry, n.Amount), ' ')
+	}
+	entry = append(appendCounters(entry, int64(len(n.Id))), ' ')
 	if err := b.Put(b.numbered(Entries, answer.Seq, SeqDigits, 0), append(append(entry, n.Id...), n.Data...), 0); err != nil {
 		return err
 	}
@@ -355,28 +372,36 @@ func (b *book) putRefusal(key []byte, why string, content Digest, writer uint64)
 	return b.Put(key, append(append(b.Room(len(why)+len(content)), why...), content[:]...), writer)
 }
 
+func (b *book) putNote(key []byte, word string) error {
+	return b.putRefusal(key, Declined, DigestOf(0, []byte(word)), 0)
+}
+
 // refuse records a first answer that makes no entry, so that no other attempt under the ID can apply. refused is the count so far.
 func (b *book) refuse(n *newPost, verdict api.Verdict, refused int64) error {
+	records, err := b.putDecline(n, verdict)
+	if err != nil {
+		return err
+	}
+	return b.putCounters(b.key(RefusedKey, 0), refused+records)
+}
+
+// putDecline is refuse without the count, to which it returns what is to be added.
+func (b *book) putDecline(n *newPost, verdict api.Verdict) (records int64, _ error) {
 	why := Declined
 	if verdict == api.Verdict_VERDICT_OVERFLOWED {
 		why = Overflowed
 	}
-	if err := b.putRefusal(n.idKey, why, n.content, 0); err != nil {
-		return err
+	switch err := b.putRefusal(n.idKey, why, n.content, 0); {
+	case err != nil:
+		return 0, err
+	case n.isHold():
+		return 2, b.putNote(b.withID(IDs+HoldDeclineNote, n.Id), WordDeclined)
+	case n.leg != nil:
+		return 2, b.putNote(b.withID(IDs+KindNote, n.Id), WordLeg)
+	case StartsWithName(n.Data):
+		return 2, b.putNote(b.withID(IDs+KindNote, n.Id), WordPost)
 	}
-	var note, word string
-	if n.isHold() {
-		note, word = IDs+HoldDeclineNote, WordDeclined
-	} else if StartsWithName(n.Data) {
-		note, word = IDs+KindNote, WordPost
-	}
-	if note != "" {
-		if err := b.putRefusal(b.withID(note, n.Id), Declined, DigestOf(0, []byte(word)), 0); err != nil {
-			return err
-		}
-		refused++
-	}
-	return b.putCounters(b.key(RefusedKey, 0), refused+1)
+	return 1, nil
 }
 
 func (b *book) placeHold(n *newPost, answer *api.FirstAnswer, refused int64) error {
@@ -387,8 +412,7 @@ func (b *book) placeHold(n *newPost, answer *api.FirstAnswer, refused int64) err
 	if err := b.putCounters(b.withID(OpenHolds, n.Id), n.Amount, answer.ExpiresUnixMilli); err != nil {
 		return err
 	}
-	due := append(b.numbered(DueHolds, answer.ExpiresUnixMilli, ClockDigits, len(n.Id)), n.Id...)
-	if err := b.Put(due, strconv.AppendInt(b.Room(maxNumberBytes), n.Amount, 10), 0); err != nil {
+	if err := b.Put(b.due(answer.ExpiresUnixMilli, n.Id), strconv.AppendInt(b.Room(maxNumberBytes), n.Amount, 10), 0); err != nil {
 		return err
 	}
 	if err := b.putRefusal(n.idKey, Declined, DigestOf(n.Amount, []byte(WordOpen)), n.writer); err != nil {

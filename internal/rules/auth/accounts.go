@@ -2,6 +2,7 @@ package auth
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -45,6 +46,9 @@ func (c *Caller) MayUseAccounts(class Class, req proto.Message) error {
 
 // mayCallLedger returns an error unless the caller may send op, which has yet to be checked.
 func (c *Caller) mayCallLedger(op *api.LedgerOp) error {
+	if op.GetLegs() != nil {
+		return errors.New("permission denied: only nodes may post a transfer's legs at once")
+	}
 	if c.Rights == nil {
 		return nil
 	}
@@ -60,8 +64,8 @@ func (c *Caller) mayCallLedger(op *api.LedgerOp) error {
 			return c.lacks(right, fmt.Sprintf("the account %.200q", leg.GetAccount()))
 		}
 	}
-	if op.GetPosts().GetUpkeep() != nil && !c.Rights.hasPrefix(Write, group) {
-		// By claiming to have looked in the archive, it could have an ID paid twice.
+	if (op.GetPosts().GetUpkeep() != nil || op.GetLeg() != nil) && !c.Rights.hasPrefix(Write, group) {
+		// By claiming to have looked in the archive, it could have an ID paid twice. A lone leg would make money.
 		return c.lacks(Write, fmt.Sprintf("the keys of %.200q", group))
 	}
 	return nil

@@ -27,6 +27,7 @@ var (
 		"StatementRequest.from_date", "StatementRequest.to_date", "OpenAccountRequest.currency",
 		"LedgerTransferRequest.id", "LedgerTransferRequest.data", "LedgerHoldRequest.id", "CaptureRequest.hold", "VoidRequest.hold",
 		"Post.id", "Post.data", "AccountHint.currency", "TransferCall.id", "TransferCall.data", "TransferCall.hold", "LedgerCall.void", "LedgerCall.open", "LedgerCall.lookup",
+		"LegOp.currency", "LegOp.hold", "LegOp.stopped",
 		// This only narrows a listing's prefix.
 		"ListAccountsRequest.after",
 		// These are checked by MayUseAccounts.
@@ -39,7 +40,7 @@ var (
 		"LocateRequest.key", "LocateRequest.end",
 	}
 	// forNodes has the operations that no client may send, whatever is in them.
-	forNodes = []string{"Op.import", "Op.step"}
+	forNodes = []string{"Op.import", "Op.step", "LedgerOp.legs"}
 )
 
 // fieldPath leads from a request to one of its fields.
@@ -159,5 +160,15 @@ func TestEveryFieldThatCanNameAKeyIsCheckedWhereverItOccurs(t *testing.T) {
 	}
 	if len(unseen) > 0 {
 		t.Errorf("no request has the listed fields %v", unseen)
+	}
+}
+
+func TestALegNeedsTheRightToItsKeys(t *testing.T) {
+	leg := &api.Op{Op: &api.Op_Ledger{Ledger: &api.LedgerOp{Account: []byte("m/{00000001}"), Call: &api.LedgerOp_Leg{Leg: new(api.LegOp)}}}}
+	b := &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Transaction{Transaction: &api.Transaction{Parts: []*api.Part{{Batch: &api.Batch{ThenOps: []*api.Op{leg}}}}}}}}}
+	for right, allowed := range map[Right]bool{Write: true, LedgerWrite: false} {
+		if _, err := clientWith(Grant{right, "m/"}).MaySend(b); (err == nil) != allowed {
+			t.Errorf("the right %v gave %v", right, err)
+		}
 	}
 }

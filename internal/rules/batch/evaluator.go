@@ -39,6 +39,8 @@ type Evaluator struct {
 	// resultDropped means that a committing part's result has not fitted.
 	resultDropped bool
 	lasting       bool
+	// legRefused means that the batch is a leg which cannot be posted.
+	legRefused bool
 }
 
 // undone is an error that undoes the batch, where any other is the view's.
@@ -70,7 +72,7 @@ func (e *Evaluator) Run(b *api.Batch, view View, bounds keys.Span, revision int6
 	e.data.recording = b.ConditionsFirst
 	e.results.release(false)
 	e.bounds, e.revision, e.lone, e.deleted, e.at = bounds, revision, lone(b), 0, 0
-	e.mayVary, e.headroom, e.resultDropped, e.lasting = false, 0, false, false
+	e.mayVary, e.headroom, e.resultDropped, e.lasting, e.legRefused = false, 0, false, false, false
 
 	result, err := e.decide(b, false)
 	if err == nil {
@@ -80,7 +82,7 @@ func (e *Evaluator) Run(b *api.Batch, view View, bounds keys.Span, revision int6
 		if e.resultDropped {
 			result.Results = nil
 		}
-		resp.Result = result
+		resp.Result, result.Succeeded = result, result.Succeeded && !e.legRefused
 		return nil
 	}
 	e.data.reset(nil)

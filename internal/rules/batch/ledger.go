@@ -23,8 +23,11 @@ func (c *checker) ledger(op *api.LedgerOp, space api.Space) error {
 func (e *Evaluator) ledger(op *api.LedgerOp, out *api.OpResult) (err error) {
 	switch call := op.Call.(type) {
 	case *api.LedgerOp_Posts:
-		at := account.Instant{UnixMilli: min(e.UnixMilli, maxClock), Revision: e.revision, Writer: e.Writer}
-		out.Posted, e.lasting, err = account.Post((*accountGroup)(e), op, at)
+		out.Posted, e.lasting, err = account.Post((*accountGroup)(e), op, e.instant())
+	case *api.LedgerOp_Leg:
+		return e.leg(op, out)
+	case *api.LedgerOp_Legs:
+		return e.legs(call.Legs.Legs, out)
 	case *api.LedgerOp_Balance:
 		if out.Number, err = account.Balance((*accountGroup)(e), op); errors.Is(err, account.ErrNotNumbers) {
 			return undo(api.Code_CODE_NOT_INTEGER, err.Error())
@@ -37,6 +40,10 @@ func (e *Evaluator) ledger(op *api.LedgerOp, out *api.OpResult) (err error) {
 		return undo(api.Code_CODE_INVALID, "a whole call of the ledger cannot run as an ordinary batch")
 	}
 	return err
+}
+
+func (e *Evaluator) instant() account.Instant {
+	return account.Instant{UnixMilli: min(e.UnixMilli, maxClock), Revision: e.revision, Writer: e.Writer}
 }
 
 // Lasting reports whether the keys that the last batch has left give its result to any later attempt
@@ -58,6 +65,14 @@ func (g *accountGroup) Put(key, value []byte, writer uint64) error {
 	found, err := g.data.load(key)
 	if err == nil {
 		(*Evaluator)(g).set(found, value, writer)
+	}
+	return err
+}
+
+func (g *accountGroup) Delete(key []byte) error {
+	found, err := g.data.load(key)
+	if err == nil && found.now.Exists() {
+		g.data.write(found, Record{})
 	}
 	return err
 }

@@ -110,6 +110,12 @@ func (c *checker) part(p *api.Part) (group []byte, err error) {
 	if p.GetBatch() == nil {
 		return nil, errors.New("it has no batch")
 	}
+	if op := LegOf(p); op != nil {
+		if !p.Commuting || p.Otherwise {
+			return nil, errors.New("a leg is a commuting part")
+		}
+		return op.Account, c.ledger(op, api.Space_SPACE_USER)
+	}
 	if err := c.batch(p.Batch, 1); err != nil {
 		return nil, err
 	}

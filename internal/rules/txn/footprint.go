@@ -7,6 +7,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
@@ -24,6 +25,9 @@ type footprint struct {
 
 // isCredit reports whether p is a commuting part that lowers nothing, and so takes nothing that a debit needs.
 func isCredit(p *api.Part) bool {
+	if op := batch.LegOf(p); op != nil {
+		return account.IsCredit(op.GetLeg())
+	}
 	return p.Commuting && !slices.ContainsFunc(p.Batch.ThenOps, func(op *api.Op) bool { return op.GetAdd().GetDelta() < 0 })
 }
 
@@ -32,8 +36,12 @@ func footprintOf(p *api.Part) *footprint {
 	if !p.Commuting {
 		return nil
 	}
-	f := &footprint{tests: slices.Clone(p.Batch.Conditions), credit: isCredit(p)}
-	ops := p.Batch.ThenOps
+	b := p.Batch
+	if op := batch.LegOf(p); op != nil {
+		b = account.Outline(op)
+	}
+	f := &footprint{tests: slices.Clone(b.Conditions), credit: isCredit(p)}
+	ops := b.ThenOps
 	padded := make([]bool, len(ops))
 	for _, op := range ops {
 		if put := op.GetPut(); put != nil {

@@ -57,7 +57,7 @@ var plantedBugs = []struct{ name, file, right, wrong, caught string }{
 	{"a transfer commits without every vote", "rules/txn/poll.go", "p.all(heardPrepared)", "p.some&heardPrepared != 0", byLedgers},
 	{"a transfer's floor is not escrowed", "rules/txn/prepare.go", "case r.locked():", "case true:", byLedgers},
 	{"a capture tests the clock again when it commits", "rules/txn/prepare.go", "batch.FixClock(c, s.Now)", "_ = c", byLedgers},
-	{"a capture does not test its hold", "../ledger/settlement.go", ", g.stillOpen(*held), g.unexpired(*held, g.now))", ")", byLedgers},
+	{"a capture does not test its hold", "../ledger/settlement_general.go", ", g.stillOpen(*held), g.unexpired(*held, g.now))", ")", byLedgers},
 	{"a void or an expiry does not test its hold", "../ledger/hold_keys.go", "If: []client.Condition{k.stillOpen(h)}, ", "", byLedgers},
 }
 

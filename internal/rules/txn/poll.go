@@ -30,6 +30,7 @@ type Poll struct {
 	// some is every answer that any part has given.
 	some heard
 	time clock.Timestamp
+	day  int64
 }
 
 // NewPoll starts a poll of the given number of parts.
@@ -44,10 +45,14 @@ func (p *Poll) Hear(part int, asked api.Verb, vote *api.Vote) {
 	p.parts[part] |= answer
 	p.some |= answer
 	p.time = max(p.time, clock.Timestamp(vote.Time))
+	p.day = max(p.day, vote.Day)
 }
 
 // CommitTime returns the time of the latest prepare, which is known once the verdict is to commit.
 func (p *Poll) CommitTime() clock.Timestamp { return p.time }
+
+// CommitDay returns the day that all the legs of a transfer share, which is known when CommitTime is.
+func (p *Poll) CommitDay() int64 { return p.day }
 
 func (p *Poll) all(oneOf heard) bool {
 	for _, answers := range p.parts {

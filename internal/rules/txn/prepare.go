@@ -26,8 +26,12 @@ func (s *stepper) prepare(open []*Record) (Decision, error) {
 	}
 	r := &Record{
 		Age: Age{s.BeganUnixMilli, s.id}, Standing: Prepared, Group: kept.Group, Groups: kept.Groups, Digest: s.Digest,
-		Time: s.Time, Epoch: s.Epoch, ExpectedEpochs: kept.ExpectedEpochs, Part: kept.Part, footprint: footprintOf(kept.Part),
+		Time: s.Time, Epoch: s.Epoch, ExpectedEpochs: kept.ExpectedEpochs, Part: kept.Part,
 	}
+	if op := batch.LegOf(r.Part); op != nil {
+		return s.prepareLeg(r, op.GetLeg(), open)
+	}
+	r.footprint = footprintOf(r.Part)
 	if rivals, err := s.conflicts(r, open); err != nil || len(rivals) > 0 || len(open) >= maxOpen {
 		return Decision{Rivals: rivals}, err
 	}
@@ -52,17 +56,46 @@ func (s *stepper) prepare(open []*Record) (Decision, error) {
 	case trial.Error != nil:
 		return s.undone(r, open, trial.Error)
 	case !succeeded(s.Part, trial):
-		d := s.refuse(nil)
-		d.Vote.Result, d.Vote.Revision = trial.Result, trial.Revision
-		return d, nil
+		return s.refuseWith(trial), nil
 	case r.locked():
 		return s.accept(r), nil
 	}
 	return s.reserve(r, open)
 }
 
+// prepareLeg is prepare for a leg of a transfer. What that relies on is known only once it has been tried.
+func (s *stepper) prepareLeg(r *Record, leg *api.LegOp, open []*Record) (Decision, error) {
+	trial, _, err := s.data.Try(s.Part.Batch)
+	if err != nil {
+		return Decision{}, err
+	} else if trial.Error != nil {
+		return s.refuse(trial.Error), nil
+	}
+	if leg.Terms = trial.Result.Results[0].Posted.Terms; leg.Terms == nil {
+		return s.refuseWith(trial), nil // Its sender reads the account, so this need wait for no open part.
+	}
+	r.Day, r.footprint = leg.Terms.Day, footprintOf(r.Part)
+	if rivals, err := s.conflicts(r, open); err != nil || len(rivals) > 0 || len(open) >= maxOpen {
+		return Decision{Rivals: rivals}, err
+	}
+	switch {
+	case !trial.Result.Succeeded:
+		return s.unlessFunded(r, open, s.refuseWith(trial))
+	case len(open) == 0:
+		return s.accept(r), nil
+	}
+	return s.reserve(r, open)
+}
+
+// refuseWith votes no with the result of a trial that has not succeeded.
+func (s *stepper) refuseWith(trial *api.Response) Decision {
+	d := s.refuse(nil)
+	d.Vote.Result, d.Vote.Revision = trial.Result, trial.Revision
+	return d
+}
+
 func (s *stepper) accept(r *Record) Decision {
-	return Decision{Vote: s.vote(Prepared, r.Time), Save: r}
+	return Decision{Vote: s.voteOf(r, Prepared), Save: r}
 }
 
 // conflicts returns the open parts beside which r cannot even be tried.
@@ -128,12 +161,17 @@ func outOfRange(why *api.Error) bool {
 	return why.GetCode() == api.Code_CODE_OUT_OF_BOUNDS || why.GetCode() == api.Code_CODE_OVERFLOW
 }
 
-// undone follows a trial that an operation has undone. If the open parts could yet make room
-// for a commuting part's add, the part waits to see whether they do.
+// undone follows a trial that an operation has undone.
 func (s *stepper) undone(r *Record, open []*Record, why *api.Error) (Decision, error) {
 	if r.locked() || !outOfRange(why) {
 		return s.refuse(why), nil
 	}
+	return s.unlessFunded(r, open, s.refuse(why))
+}
+
+// unlessFunded returns the refusal of a commuting part, unless the open parts could yet make
+// room for one of its adds. It then waits to see whether they do.
+func (s *stepper) unlessFunded(r *Record, open []*Record, refusal Decision) (Decision, error) {
 	var rivals []*Record
 	for _, mine := range r.footprint.sums {
 		value, err := s.present(mine)
@@ -148,7 +186,7 @@ func (s *stepper) undone(r *Record, open []*Record, why *api.Error) (Decision, e
 	if len(rivals) > 0 {
 		return Decision{Rivals: rivals}, nil
 	}
-	return s.refuse(why), nil
+	return refusal, nil
 }
 
 // present returns the value that a sum's field has now.

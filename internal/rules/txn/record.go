@@ -21,6 +21,8 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -79,6 +81,8 @@ type Record struct {
 	Digest uint64
 	// Time is when the part was prepared or, once it has committed, the commit time.
 	Time clock.Timestamp
+	// Day is as in api.Vote.
+	Day int64
 	// Epoch is the range's recovery epoch when the part was prepared.
 	Epoch ranges.RecoveryEpoch
 	// ExpectedEpochs is as in the step that prepared the part.
@@ -101,6 +105,16 @@ func (r *Record) MarkRestored() { r.Restored, r.Time = true, 1 }
 // Open reports whether the part has yet to be resolved, and so holds its locks.
 func (r *Record) Open() bool { return r.Standing != Committed }
 
+// BatchOn returns what an open part runs if its transaction commits with the given day.
+func (r *Record) BatchOn(day int64) *api.Batch {
+	if op := batch.LegOf(r.Part); op.GetLeg().GetTerms() != nil && day != op.GetLeg().Terms.Day {
+		op = proto.CloneOf(op)
+		op.GetLeg().Terms.Day = day
+		return batch.Calling(op)
+	}
+	return r.Part.Batch
+}
+
 // locked reports whether an open part has its group to itself.
 func (r *Record) locked() bool { return r.footprint == nil }
 
@@ -114,7 +128,7 @@ const restoredBit = 0x80
 
 // Encode returns r as it is stored. Backups keep this form, so later versions must go on reading it.
 func (r *Record) Encode() []byte {
-	step := api.Step{Group: r.Group, Groups: r.Groups, Digest: r.Digest, BeganUnixMilli: r.BeganUnixMilli, Part: r.Part, ExpectedEpochs: r.ExpectedEpochs}
+	step := api.Step{Group: r.Group, Groups: r.Groups, Digest: r.Digest, BeganUnixMilli: r.BeganUnixMilli, Part: r.Part, ExpectedEpochs: r.ExpectedEpochs, CommitDay: r.Day}
 	size := step.SizeVT()
 	buf := wire.AppendBytes(make([]byte, 0, 64+size), r.ID[:])
 	standing := uint8(r.Standing)
@@ -154,7 +168,7 @@ func DecodeRecord(data []byte) (*Record, error) {
 		return nil, fmt.Errorf("the record of a transaction's part: %w", err)
 	}
 	r.Group, r.Groups, r.Digest, r.BeganUnixMilli = step.Group, step.Groups, step.Digest, step.BeganUnixMilli
-	r.ExpectedEpochs = step.ExpectedEpochs
+	r.ExpectedEpochs, r.Day = step.ExpectedEpochs, step.CommitDay
 	if r.Open() {
 		r.Part, r.footprint = step.Part, footprintOf(step.Part)
 	}

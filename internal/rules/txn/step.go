@@ -75,7 +75,7 @@ func (t *Table) Decide(id ID, step *api.Step, h Holder, data Data) (Decision, er
 	case memory.Found:
 		return s.repeat(memory), nil
 	case record != nil:
-		return Decision{Vote: s.vote(Committed, record.Time)}, nil
+		return Decision{Vote: s.voteOf(record, Committed)}, nil
 	case memory.TooOld:
 		// This is logged too, since by the next holder's clock the ID may be young enough.
 		vote := s.vote(Lost, 0)
@@ -122,6 +122,13 @@ func (s *stepper) inExpectedEpoch() bool { return uint64(s.Epoch) == s.ExpectedE
 
 func (s *stepper) vote(standing api.Standing, at clock.Timestamp) *api.Vote {
 	return &api.Vote{Standing: standing, Time: int64(at), RecoveryEpoch: uint64(s.Epoch)}
+}
+
+// voteOf returns the vote of a part that has a record.
+func (s *stepper) voteOf(r *Record, standing api.Standing) *api.Vote {
+	vote := s.vote(standing, r.Time)
+	vote.Day = r.Day
+	return vote
 }
 
 func (s *stepper) refuse(why *api.Error) Decision {
@@ -174,21 +181,21 @@ func (s *stepper) resolve(r *Record) (Decision, error) {
 	case verb == api.Verb_VERB_FENCE && standing == Prepared:
 		fenced := *r
 		fenced.Standing = Fenced
-		return Decision{Vote: s.vote(Fenced, r.Time), Save: &fenced}, nil
+		return Decision{Vote: s.voteOf(r, Fenced), Save: &fenced}, nil
 	}
-	return Decision{Vote: s.vote(standing, r.Time)}, nil
+	return Decision{Vote: s.voteOf(r, standing)}, nil
 }
 
 // commit runs the part. Its record stays until every part has been resolved, since one that
 // is still open may ask after the request ID has been forgotten.
 func (s *stepper) commit(r *Record) (Decision, error) {
-	resp, err := s.data.Run(r.Part.Batch)
+	resp, err := s.data.Run(r.BatchOn(s.CommitDay))
 	if err != nil {
 		return Decision{}, err
 	}
 	done := *r
-	done.Standing, done.Time, done.Part, done.footprint = Committed, clock.Timestamp(s.CommitTime), nil, nil
-	vote := s.vote(Committed, done.Time)
+	done.Standing, done.Time, done.Day, done.Part, done.footprint = Committed, clock.Timestamp(s.CommitTime), s.CommitDay, nil, nil
+	vote := s.voteOf(&done, Committed)
 	switch ops, _ := batch.Branches(r.Part); {
 	case !succeeded(r.Part, resp):
 		// The locks rule this out, unless a recovery has taken keys from under them.

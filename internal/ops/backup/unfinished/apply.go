@@ -109,7 +109,7 @@ func (g *group) set(key []byte, r batch.Record) {
 func (g *group) commit(r *txn.Record, revision int64, at time.Time) error {
 	var resp api.Response
 	e := batch.Evaluator{UnixMilli: at.UnixMilli(), Stage: batch.Committing}
-	if err := e.Run(batch.Whole(r.Part.Batch), g, keys.Span{}, revision, &resp); err != nil {
+	if err := e.Run(batch.Whole(r.BatchOn(r.Day)), g, keys.Span{}, revision, &resp); err != nil {
 		return err
 	}
 	if resp.Error != nil {

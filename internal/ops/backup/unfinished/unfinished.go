@@ -31,22 +31,22 @@ type partName struct {
 	group  string
 }
 
-func standingsOf(records []*txn.Record) map[partName]api.Standing {
-	standings := map[partName]api.Standing{}
+func votesOf(records []*txn.Record) map[partName]*api.Vote {
+	votes := map[partName]*api.Vote{}
 	for _, r := range records {
-		standings[partName{r.ID, r.Digest, string(r.Group)}] = r.Standing
+		votes[partName{r.ID, r.Digest, string(r.Group)}] = &api.Vote{Standing: r.Standing, Day: r.Day}
 	}
-	return standings
+	return votes
 }
 
 // Undecided returns the open parts whose transactions hang on the votes of groups that a backup is missing.
 // Each may have been acknowledged, and may equally have been refused.
 func Undecided(records []*txn.Record, missing func(group []byte) bool) (open []*txn.Record) {
-	standings := standingsOf(records)
+	votes := votesOf(records)
 	for _, r := range records {
 		decides := func(group []byte) bool {
-			standing, voted := standings[partName{r.ID, r.Digest, string(group)}]
-			return !missing(group) && (!voted || standing == txn.Committed)
+			vote, voted := votes[partName{r.ID, r.Digest, string(group)}]
+			return !missing(group) && (!voted || vote.Standing == txn.Committed)
 		}
 		if slices.ContainsFunc(r.Groups, missing) && !slices.ContainsFunc(r.Groups, decides) {
 			open = append(open, r)
@@ -64,20 +64,21 @@ func KeepOnlyVote(r *txn.Record) {
 }
 
 // Committed takes all the records of a backup, and returns the open parts whose transactions commit, oldest first.
+// It gives each the day with which it does.
 func Committed(records []*txn.Record) (open []*txn.Record) {
-	standings := standingsOf(records)
+	votes := votesOf(records)
 	for _, r := range records {
 		poll := txn.NewPoll(len(r.Groups))
 		for i, group := range r.Groups {
-			standing, voted := standings[partName{r.ID, r.Digest, string(group)}]
+			vote, voted := votes[partName{r.ID, r.Digest, string(group)}]
 			if !voted {
-				standing = txn.Refused
+				vote = &api.Vote{Standing: txn.Refused}
 			}
 			// No part of a backup can move any more, which is what a fence ensures.
-			poll.Hear(i, api.Verb_VERB_FENCE, &api.Vote{Standing: standing})
+			poll.Hear(i, api.Verb_VERB_FENCE, vote)
 		}
 		if verdict := poll.Verdict(); r.Open() && (verdict == api.Verb_VERB_COMMIT || verdict == api.Verb_VERB_SETTLE_COMMIT) {
-			open = append(open, r)
+			r.Day, open = poll.CommitDay(), append(open, r)
 		}
 	}
 	slices.SortFunc(open, func(a, b *txn.Record) int { return a.Compare(b.Age) })

@@ -1,0 +1,87 @@
+package batch
+
+import (
+	"slices"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/rules/account"
+)
+
+// LegOf returns the operation that p consists of, if that is a leg of a transfer, and otherwise nil.
+func LegOf(p *api.Part) *api.LedgerOp {
+	if op := LedgerOpOf(p.GetBatch()); op.GetLeg() != nil {
+		return op
+	}
+	return nil
+}
+
+// CallsLedger reports whether b is one of the ledger's operations, or a transaction that has one.
+func CallsLedger(b *api.Batch) bool {
+	return LedgerOpOf(b) != nil || slices.ContainsFunc(TransactionOf(b).GetParts(), func(p *api.Part) bool { return LegOf(p) != nil })
+}
+
+// Calling returns the batch that consists of op.
+func Calling(op *api.LedgerOp) *api.Batch {
+	room := &struct {
+		batch   api.Batch
+		ops     [1]*api.Op
+		op      api.Op
+		wrapper api.Op_Ledger
+	}{wrapper: api.Op_Ledger{Ledger: op}}
+	room.op.Op, room.ops[0], room.batch.ThenOps = &room.wrapper, &room.op, room.ops[:]
+	return &room.batch
+}
+
+var errLegsKeysChanged = undo(api.Code_CODE_KEYS_LOST, "the account no longer has the keys that its leg relied on")
+
+// leg judges a leg, unless its part has done so and is committing, and posts it if it is accepted.
+func (e *Evaluator) leg(op *api.LedgerOp, out *api.OpResult) (err error) {
+	g, terms := (*accountGroup)(e), op.GetLeg().Terms
+	if e.Stage != Committing {
+		out.Posted, err = account.JudgeLeg(g, op, e.instant())
+		if e.legRefused = !account.Accepted(out.Posted); err != nil || e.legRefused {
+			return err
+		}
+		terms = out.Posted.Terms
+	}
+	if _, someLost := e.data.view.(guardedView); e.Stage == Voting && !someLost {
+		return nil // Otherwise the vote must find out whether the commit would meet a lost key.
+	}
+	posted, err := account.PostLeg(g, op, terms, e.instant())
+	if err == nil && posted == nil {
+		return errLegsKeysChanged
+	}
+	if e.Stage != Voting {
+		out.Posted = posted
+	}
+	return err
+}
+
+// legs posts all of a transfer's legs, or none.
+func (e *Evaluator) legs(legs []*api.LedgerOp, out *api.OpResult) error {
+	g, outcome := (*accountGroup)(e), new(api.TransactionResult)
+	out.Transaction = outcome
+	terms, day := make([]*api.LegTerms, len(legs)), int64(0)
+	for i, op := range legs {
+		if !e.bounds.Contains(op.Account) {
+			return nil
+		}
+		judged, err := account.JudgeLeg(g, op, e.instant())
+		if err != nil || !account.Accepted(judged) {
+			return err
+		}
+		terms[i], day = judged.Terms, max(day, judged.Terms.Day)
+	}
+	outcome.Committed, outcome.Parts = true, make([]*api.PartResult, len(legs))
+	for i, op := range legs {
+		terms[i].Day = day
+		posted, err := account.PostLeg(g, op, terms[i], e.instant())
+		if err != nil {
+			return err
+		} else if posted == nil {
+			return errLegsKeysChanged
+		}
+		outcome.Parts[i] = &api.PartResult{Result: &api.BatchResult{Succeeded: true, Results: []*api.OpResult{{Posted: posted}}}}
+	}
+	return nil
+}
