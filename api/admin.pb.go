@@ -1049,7 +1049,10 @@ type NodeVitals struct {
 	Load    float64 `protobuf:"fixed64,5,opt,name=load,proto3" json:"load,omitempty"`
 	Version string  `protobuf:"bytes,6,opt,name=version,proto3" json:"version,omitempty"`
 	// Its --range-size, or 0 if it does not say.
-	RangeBytes    int64 `protobuf:"varint,7,opt,name=range_bytes,json=rangeBytes,proto3" json:"range_bytes,omitempty"`
+	RangeBytes int64 `protobuf:"varint,7,opt,name=range_bytes,json=rangeBytes,proto3" json:"range_bytes,omitempty"`
+	// The bytes of its replicas, as its disk has them, and how many more that can take. Release 0.4 gives neither.
+	StoredBytes   int64  `protobuf:"varint,8,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	RoomBytes     *int64 `protobuf:"varint,9,opt,name=room_bytes,json=roomBytes,proto3,oneof" json:"room_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1129,6 +1132,20 @@ func (x *NodeVitals) GetVersion() string {
 func (x *NodeVitals) GetRangeBytes() int64 {
 	if x != nil {
 		return x.RangeBytes
+	}
+	return 0
+}
+
+func (x *NodeVitals) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *NodeVitals) GetRoomBytes() int64 {
+	if x != nil && x.RoomBytes != nil {
+		return *x.RoomBytes
 	}
 	return 0
 }
@@ -3772,7 +3789,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\v2\x1b.leasekeeper.v1.NodeAddressR\x04node\x12,\n" +
 	"\x04mark\x18\x02 \x01(\x0e2\x18.leasekeeper.v1.NodeMarkR\x04mark\x122\n" +
 	"\x06vitals\x18\x03 \x01(\v2\x1a.leasekeeper.v1.NodeVitalsR\x06vitals\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\xc9\x01\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\"\x9f\x02\n" +
 	"\n" +
 	"NodeVitals\x12\x1b\n" +
 	"\tnot_ready\x18\x01 \x01(\tR\bnotReady\x12\x1b\n" +
@@ -3782,7 +3799,11 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x04load\x18\x05 \x01(\x01R\x04load\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\tR\aversion\x12\x1f\n" +
 	"\vrange_bytes\x18\a \x01(\x03R\n" +
-	"rangeBytes\"\xbb\x01\n" +
+	"rangeBytes\x12!\n" +
+	"\fstored_bytes\x18\b \x01(\x03R\vstoredBytes\x12\"\n" +
+	"\n" +
+	"room_bytes\x18\t \x01(\x03H\x00R\troomBytes\x88\x01\x01B\r\n" +
+	"\v_room_bytes\"\xbb\x01\n" +
 	"\vRangeCounts\x12\x14\n" +
 	"\x05total\x18\x01 \x01(\x04R\x05total\x12\x16\n" +
 	"\x06leased\x18\x02 \x01(\x04R\x06leased\x12\x17\n" +
@@ -4193,6 +4214,7 @@ func file_leasekeeper_v1_admin_proto_init() {
 	}
 	file_leasekeeper_v1_batch_proto_init()
 	file_leasekeeper_v1_kv_proto_init()
+	file_leasekeeper_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
 	file_leasekeeper_v1_admin_proto_msgTypes[34].OneofWrappers = []any{}
 	file_leasekeeper_v1_admin_proto_msgTypes[44].OneofWrappers = []any{}
 	type x struct{}

@@ -23,7 +23,7 @@ var (
 	ErrUnavailable = errors.New("range unavailable")
 	// ErrOverloaded means that there was too much to do. Try again later.
 	ErrOverloaded = errors.New("overloaded")
-	// ErrDiskFull means that no replica of the range has room, so it takes only reads and deletes.
+	// ErrDiskFull means that too few of the range's replicas have room, so it takes only reads and deletes.
 	ErrDiskFull = errors.New("disk full")
 	// ErrKeysLost means that the request depends on keys that a recovery or a partial restore has
 	// lost. It fails until an operator restores or releases them.

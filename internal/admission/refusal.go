@@ -38,7 +38,7 @@ var (
 	// LeaseLeavingFullDisk is for a write that another replica will have room for.
 	LeaseLeavingFullDisk = overloaded("disk_full", "the node's disk is nearly full, and the lease has yet to move to a node with room", soon)
 	// DiskFull is for a write that needs space on a disk that has none to spare.
-	DiskFull = &Refusal{code: api.Code_CODE_DISK_FULL, reason: "the node's disk is nearly full"}
+	DiskFull = &Refusal{code: api.Code_CODE_DISK_FULL, reason: "the disk of a replica that the write needs is nearly full"}
 	// NoRoomForResponse is for a result that callers' unread responses leave no room for.
 	NoRoomForResponse = overloaded("response_memory", "responses that their callers have not read leave no memory for this one", later)
 	// NoRoomToArrive is for a call whose Arrival was refused.

@@ -79,6 +79,7 @@ func (m *member) heartbeat(ctx context.Context) {
 		if usage, err := m.cfg.FS.GetDiskUsage(m.cfg.Dir); err == nil {
 			vitals.Tight = usage.AvailBytes < 2*disk.Reserve(usage.TotalBytes)
 		}
+		vitals.Room = m.measureSpace()
 		for _, peer := range status.Peers {
 			vitals.Peers = append(vitals.Peers, peer.Node)
 		}
@@ -111,7 +112,7 @@ func (m *member) refreshView(ctx context.Context) bool {
 // allocate splits and moves the ranges that the node holds.
 func (m *member) allocate(ctx context.Context) {
 	allocator.Run(ctx, allocator.Config{
-		Node: m.id.Node, Limits: m.cfg.Limits, Store: allocatorsStore{m.store.Replicas, m.store}, Engine: m.engine, Sampler: &m.sampler, Places: m.store.Server.Admission().Places,
+		Node: m.id.Node, Limits: m.cfg.Limits, Store: allocatorsStore{m.store.Replicas, m.store}, Engine: m.engine, Sampler: &m.sampler, Blockages: &m.blockages, Places: m.store.Server.Admission().Places,
 		View: m.tracker.View, RefreshView: m.refreshView, NextRangeID: m.rangeIDs.Next, Locate: m.directory.Locate,
 		ReadLiveness: func(ctx context.Context) (membership.Liveness, error) {
 			return membership.ReadLiveness(ctx, m.router.Do)

@@ -96,7 +96,7 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	})
 	local := admin.NewLocal(m.id.Node, m.shown(), m.tracker.View)
 	local.RangeBytes = m.cfg.Limits.RangeBytes
-	local.OnConfirm = m.confirm
+	local.OnConfirm, local.Disks = m.confirm, disks{&m.blockages, &m.space}
 	operators := admin.New(admin.Config{
 		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.ControlConn, NextRangeID: m.rangeIDs.Next,
 	})

@@ -14,8 +14,8 @@ func TestNodeWithAFullDiskGivesItsLeaseAway(t *testing.T) {
 	c.await("another holder", func() bool { return c.other(holder).serving() || c.other(c.other(holder)).serving() })
 }
 
-func TestFullDiskIsFinalOnlyIfNoReplicaHasRoom(t *testing.T) {
-	for fullPeers, want := range []api.Code{api.Code_CODE_OVERLOADED, api.Code_CODE_OVERLOADED, api.Code_CODE_DISK_FULL} {
+func TestFullDiskIsFinalOnlyIfNoMajorityHasRoom(t *testing.T) {
+	for fullPeers, want := range []api.Code{api.Code_CODE_OVERLOADED, api.Code_CODE_DISK_FULL, api.Code_CODE_DISK_FULL} {
 		c, holder := newCluster(t, voters(3)...)
 		for n := holder; fullPeers > 0; fullPeers-- {
 			n = c.other(n)
@@ -29,6 +29,38 @@ func TestFullDiskIsFinalOnlyIfNoReplicaHasRoom(t *testing.T) {
 		if got := (*answer).Error; got.GetCode() != want {
 			t.Errorf("got %v, want %v", got, want)
 		}
+	}
+}
+
+func TestAVoterThatIsNeededIsNotFilled(t *testing.T) {
+	c, holder := newCluster(t, voters(3)...)
+	var nonce byte
+	do := func(op *api.Op) api.Code {
+		nonce++
+		answer := holder.submit(&api.RequestID{UnixMilli: c.now.Wall.UnixMilli(), Nonce: append(make([]byte, 15), nonce)}, op)
+		c.await("an answer", func() bool { return *answer != nil })
+		return (*answer).Error.GetCode()
+	}
+	put, remove := &api.Op{Op: &api.Op_Put{Put: &api.Put{Key: []byte("k")}}}, &api.Op{Op: &api.Op_Delete{Delete: &api.Delete{Key: []byte("k")}}}
+	full := c.other(holder)
+	full.Peers.SetDiskFull(true)
+	c.advance(2 * health.Tick)
+	if got := do(put); got != 0 {
+		t.Errorf("with a majority that has room, a put got %v", got)
+	}
+	c.other(full).deaf = true
+	c.advance(2 * health.Silence)
+	do(put) // The first may be evaluated before the loop has seen it.
+	if got := do(put); got != api.Code_CODE_DISK_FULL {
+		t.Errorf("with the full voter needed, a put got %v", got)
+	}
+	if got := do(remove); got != 0 {
+		t.Errorf("a delete got %v", got)
+	}
+	full.Peers.SetDiskFull(false)
+	c.advance(2 * health.Tick)
+	if got := do(put); got != 0 {
+		t.Errorf("once it had room, a put got %v", got)
 	}
 }
 

@@ -93,6 +93,22 @@ func TestDecommissionSaysFirstThatARegionCouldNotBeLost(t *testing.T) {
 	})
 }
 
+func TestADecommissionStopsShortOfALowDiskAndNamesIt(t *testing.T) {
+	t.Parallel()
+	c := newClusterOf(t, 7, 12)
+	conn := must(rpc.Dial(c.Nodes[0].Addr, nil))(t)
+	defer conn.Close()
+	operator, east := &living{cluster: c, admin: api.NewAdminClient(conn)}, c.nodesIn("east")
+	low, leaving := operator.nodeID(t, c.Nodes[east[1]-1]), operator.nodeID(t, c.Nodes[east[2]-1])
+	check(t, c.Inject(c.ctx, lab.Fault{Kind: lab.LowDisk, Nodes: east[1:2]}))
+	c.awaitFigure(t, 50*time.Second, "replicas", east[1], 0, 0)
+	c.within(t, 40*time.Second, func(context.Context) error {
+		out, err := c.runCLI("node", "decommission", fmt.Sprint(leaving), "--max-wait", "2s")
+		return failsSaying(out, err, fmt.Sprintf("the disks of nodes [%d] have no room", low))
+	})
+	c.awaitFigure(t, time.Second, "replicas", east[1], 0, 0)
+}
+
 func TestInitSaysFirstThatARegionCouldNotBeLost(t *testing.T) {
 	t.Parallel()
 	// The lab only lends its program and its directory.

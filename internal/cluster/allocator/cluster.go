@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -73,6 +74,9 @@ func assess(self ranges.NodeID, view *membership.View, live membership.Liveness,
 		heartbeat, reported := live.Heartbeats[node.ID]
 		region := regions[node.Region]
 		standing := placement.Standing{Replicas: heartbeat.Replicas, Burdened: heartbeat.Tight || region.overburdens(heartbeat.Vitals)}
+		if standing.Room = math.MaxInt64; heartbeat.Room != nil {
+			standing.Room = *heartbeat.Room
+		}
 		switch healthy, peer := heard[node.ID]; {
 		// In a lost region nothing is rebuilt, so calling its nodes lost early only
 		// spares the decommissioning of one a wait for the others.
@@ -128,6 +132,21 @@ func (c *cluster) heirIn(desc *ranges.Descriptor) (heir ranges.NodeID) {
 		heir = max(heir, c.heirs[r.Node])
 	}
 	return heir
+}
+
+// subject returns a range as placement sees it. A system range is small, and needed whatever the disks have left.
+func (c *cluster) subject(r *stats.Report) placement.Range {
+	subject := placement.Range{Desc: r.Desc, Preferred: c.view.Rules.Table.Preferred(r.Desc)}
+	if !r.Desc.System() {
+		subject.Bytes = r.Size
+	}
+	return subject
+}
+
+// suits reports whether a learner's node is still fit for it. One that has its snapshot has taken its room.
+func (c *cluster) suits(r *stats.Report, learner stats.FollowerReport) bool {
+	node := learner.Replica.Node
+	return learner.Healthy && c.usable(node) && (learner.CaughtUp || c.nodes[node].Room >= c.subject(r).Bytes)
 }
 
 // usable reports whether the node may be given replicas.

@@ -86,6 +86,8 @@ type Config struct {
 	Engine Engine
 	// Sampler must be shown the requests that reach Store.
 	Sampler *Sampler
+	// Blockages is kept up to date, for operators' questions.
+	Blockages *Blockages
 	// Places says how many jobs of a lane the node can spare the CPU for, of the usual number.
 	Places func(usual int) int
 

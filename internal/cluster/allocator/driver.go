@@ -195,7 +195,7 @@ func (d *driver) advance(ctx context.Context, l lane, r *stats.Report) bool {
 	if learner, ok := learnerOf(r); ok {
 		n := d.notes[id]
 		n.watchedSince = cmp.Or(n.watchedSince, now)
-		if n.fitAt == 0 || learner.Healthy && d.cluster.usable(learner.Replica.Node) {
+		if n.fitAt == 0 || d.cluster.suits(r, learner) {
 			n.fitAt = now
 		}
 		w = waited{now.Sub(n.watchedSince), now.Sub(n.fitAt)}

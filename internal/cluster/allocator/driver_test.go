@@ -81,7 +81,7 @@ func (c fakeClock) Now() clock.Time {
 
 func (f *fake) config() Config {
 	cfg := Config{
-		Node: 1, Store: fakeStore{f}, Engine: f, Sampler: new(Sampler), Clock: fakeClock{f.began}, Logger: slog.New(slog.DiscardHandler),
+		Node: 1, Store: fakeStore{f}, Engine: f, Sampler: new(Sampler), Blockages: new(Blockages), Clock: fakeClock{f.began}, Logger: slog.New(slog.DiscardHandler),
 		Places:       func(usual int) int { return usual },
 		View:         func() *membership.View { return f.view },
 		RefreshView:  func(context.Context) bool { return true },

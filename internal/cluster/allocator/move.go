@@ -1,6 +1,7 @@
 package allocator
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -34,7 +35,7 @@ const (
 type plan struct {
 	action action
 	step   ranges.Step
-	// move is what the step is part of, unless that is past changing or called off.
+	// move is what the step is part of, unless that is past changing or called off. At rest it may name disks.
 	move placement.Move
 }
 
@@ -60,7 +61,7 @@ func planMove(r *stats.Report, c *cluster, f *flow, w waited) plan {
 	move, ok := next(r, c, f, c.heirIn(r.Desc))
 	switch {
 	case !ok:
-		return plan{}
+		return plan{move: move}
 	case move.Reason >= placement.Stretched && spareVoters(r) < placement.Replicas/2:
 		return plan{} // A range that is short of a voter is not put at more risk for tidiness.
 	case move.Reason == placement.Uneven && (c.unsettled[move.Add.Region] || !f.evens(move, c)):
@@ -94,13 +95,16 @@ func next(r *stats.Report, c *cluster, f *flow, favourite ranges.NodeID) (placem
 	if c.topology == nil {
 		return placement.Move{}, false
 	}
-	return c.topology.Next(r.Desc, c.view.Rules.Table.Preferred(r.Desc), func(id ranges.NodeID) placement.Standing {
+	return c.topology.Next(c.subject(r), func(id ranges.NodeID) placement.Standing {
 		_, member := r.Desc.On(id)
 		if _, failed := c.unreached[id]; failed && !member {
-			return placement.Standing{Condition: c.nodes[id].Condition, Replicas: 1 << 30, Burdened: true}
+			return placement.Standing{Condition: c.nodes[id].Condition, Room: c.nodes[id].Room, Replicas: 1 << 30, Burdened: true}
 		}
-		if id == favourite {
-			return placement.Standing{Replicas: -1 << 30}
+		switch {
+		case id == favourite && member:
+			return placement.Standing{Replicas: -1 << 30, Room: math.MaxInt64} // A learner is judged by suits.
+		case id == favourite:
+			return placement.Standing{Replicas: -1 << 30, Room: c.nodes[id].Room}
 		}
 		return f.correct(id, c.nodes[id])
 	})

@@ -37,6 +37,10 @@ func reports(id ranges.NodeID, edit func(*membership.Heartbeat)) change {
 	return func(w *world) { w.heartbeat(id, edit) }
 }
 
+func room(id ranges.NodeID, bytes int64) change {
+	return reports(id, func(b *membership.Heartbeat) { b.Room = &bytes })
+}
+
 func upFor(d time.Duration, ids ...ranges.NodeID) change {
 	return func(w *world) {
 		for _, id := range ids {
@@ -90,6 +94,14 @@ func TestPlanMove(t *testing.T) {
 		{"or that holds a hot range", "1 4 2 5 3?", []change{dead(3), has(9, 99), reports(9, busy)}, waited{}, "add 6 for 3"},
 		{"unless there is no other", "1 4? 2 5 3", []change{dead(4), reports(7, tight)}, waited{}, "add 7 for 4"},
 
+		{"a repair goes where the replica fits", "1 4 2 5 3?", []change{dead(3), has(9, 99), room(9, heldBytes-1)}, waited{}, "add 6 for 3"},
+		{"if only just", "1 4? 2 5 3", []change{dead(4), room(7, heldBytes)}, waited{}, "add 7 for 4"},
+		{"and waits if it fits nowhere", "1 4? 2 5 3", []change{dead(4), room(7, heldBytes-1)}, waited{}, "rest [7]"},
+		{"as does a decommission", settled, []change{leaving(4), room(7, 0)}, waited{}, "rest [7]"},
+		{"and an heir needs room too", "1 4? 2 5 3", []change{replaced, room(10, 0)}, waited{}, "add 7 for 4"},
+		{"a learner has taken its room", "1 4? 2 5 3 7L", []change{dead(4), room(7, 0)}, waited{}, "swap 7 for 4"},
+		{"a disk that is not needed is not in the way", settled, []change{has(7, 50), room(7, 0)}, waited{}, "rest"},
+
 		{"a full disk", settled, []change{reports(4, full)}, waited{}, "add 7 for 4"},
 		{"whose neighbour is short of room too", settled, []change{reports(4, full), reports(7, tight)}, waited{}, "rest"},
 		{"a node that has shed just enough is not filled again", settled, []change{has(7, 50), reports(7, tight)}, waited{}, "rest"},
@@ -97,7 +109,7 @@ func TestPlanMove(t *testing.T) {
 		{"decommissioning", settled, []change{leaving(4)}, waited{}, "add 7 for 4"},
 		{"decommissioning waits for a node that is restarting", settled, []change{leaving(4), hears(7, false)}, waited{}, "rest"},
 		{"and for one that is drained", settled, []change{leaving(4), func(w *world) { w.node(7).Draining = true }}, waited{}, "rest"},
-		{"and for one that is full", settled, []change{leaving(4), func(w *world) { w.heartbeat(7, func(b *membership.Heartbeat) { b.Full = true }) }}, waited{}, "rest"},
+		{"and for one that is full", settled, []change{leaving(4), func(w *world) { w.heartbeat(7, func(b *membership.Heartbeat) { b.Full = true }) }}, waited{}, "rest [7]"},
 		{"but not for one that is dead", settled, []change{leaving(4), dead(7), has(6, 99)}, waited{}, "add 6 for 4"},
 		{"decommissioning in a region just lost", "1 4 2 5 3?", []change{silent(time.Minute, 3, 6, 9), leaving(3)}, waited{}, "add 8 for 3"},
 		{"too few nodes would stay", settled, []change{leaving(4, 6, 7, 8, 9)}, waited{}, "rest"},

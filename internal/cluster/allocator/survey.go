@@ -48,7 +48,7 @@ func forsaken(r *stats.Report, now clock.Wall) bool {
 func (d *driver) survey(reports []stats.Report, now clock.Mono) (needy bool) {
 	d.surveys++
 	d.queues = [lanes][]candidate{}
-	wall := d.cfg.Store.Now()
+	wall, blocked := d.cfg.Store.Now(), map[ranges.ID][]ranges.NodeID{}
 	for i := range reports {
 		r := &reports[i]
 		n := d.notes[r.Desc.ID]
@@ -71,11 +71,15 @@ func (d *driver) survey(reports []stats.Report, now clock.Mono) (needy bool) {
 		if r.Serving && !n.busy {
 			p = planMove(r, d.cluster, &d.flow, waited{})
 		}
+		if len(p.move.InTheWay) > 0 {
+			blocked[r.Desc.ID] = p.move.InTheWay
+		}
 		needy = needy || n.busy || p.action != rest
 		if l, rank, ok := d.choose(r, n, p, wall, now); ok && !n.busy {
 			d.queues[l] = append(d.queues[l], candidate{r, rank})
 		}
 	}
+	d.publish(blocked)
 	for id, n := range d.notes {
 		if n.survey != d.surveys && !n.busy {
 			delete(d.notes, id)

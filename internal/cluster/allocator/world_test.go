@@ -14,7 +14,10 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
-const deadAfter = membership.DefaultDeadAfter
+const (
+	deadAfter = membership.DefaultDeadAfter
+	heldBytes = 1000
+)
 
 // regionOf puts nodes 1, 4, 7... in east, 2, 5, 8... in central and the rest in west.
 func regionOf(id ranges.NodeID) string { return []string{"west", "east", "central"}[id%3] }
@@ -85,7 +88,7 @@ func held(id ranges.ID, nodes string) stats.Report {
 }
 
 func heldAs(desc *ranges.Descriptor, caughtUp func(ranges.NodeID) bool) stats.Report {
-	r := stats.Report{Desc: desc, Serving: true}
+	r := stats.Report{Desc: desc, Serving: true, Size: heldBytes}
 	for _, member := range desc.Replicas {
 		if member.Node != 1 {
 			r.Followers = append(r.Followers, stats.FollowerReport{Replica: member, Healthy: true, CaughtUp: caughtUp(member.Node)})
@@ -95,6 +98,9 @@ func heldAs(desc *ranges.Descriptor, caughtUp func(ranges.NodeID) bool) stats.Re
 }
 
 func (p plan) String() string {
+	if p.move.InTheWay != nil {
+		return fmt.Sprint("rest ", p.move.InTheWay)
+	}
 	if p.action != takeStep {
 		return []string{"rest", "postpone", "watch"}[p.action]
 	}

@@ -41,6 +41,8 @@ type Vitals struct {
 	Full bool `json:"full,omitempty"`
 	// Tight means that its disk is not far from full.
 	Tight bool `json:"tight,omitempty"`
+	// Room is how many bytes of new replicas its disk can take. Release 0.4 does not say.
+	Room *int64 `json:"room,omitempty"`
 	// Peers are the nodes that it shares ranges with.
 	Peers []ranges.NodeID `json:"peers"`
 }

@@ -24,12 +24,13 @@ type judge struct {
 	// regions counts those that have a staying node.
 	regions int
 	// cut has the pairs of nodes that cannot talk, each in both orders.
-	cut map[[2]ranges.NodeID]bool
+	cut   map[[2]ranges.NodeID]bool
+	disks Disks
 }
 
 func newJudge(self ranges.NodeID, view *membership.View) judge {
 	topology := sync.OnceValues(func() (*placement.Topology, error) { return view.Topology() })
-	return judge{self: self, view: view, topology: topology, regions: len(view.Regions())}
+	return judge{self: self, view: view, topology: topology, regions: len(view.Regions()), disks: unknownDisks{}}
 }
 
 func cutBetween(links []*api.CutLink) map[[2]ranges.NodeID]bool {
@@ -118,6 +119,7 @@ func (j judge) answer(req *api.SurveyRequest, r *stats.Report) string {
 		if region := j.vitalRegion(r.Desc); region != "" {
 			return fmt.Sprintf("the loss of %s would leave no majority. %s", region, spreadAdvice)
 		}
+		return j.awaitedRoom(r.Desc)
 	}
 	return ""
 }
@@ -131,7 +133,7 @@ func (j judge) moveStage(r *stats.Report) string {
 	case r.Desc.Joint():
 		return "changing voters"
 	case learner < 0:
-		return cmp.Or(j.awaitedDrain(r.Desc), notStarted)
+		return cmp.Or(j.awaitedDrain(r.Desc), j.awaitedRoom(r.Desc), notStarted)
 	}
 	switch f := j.follower(r, r.Desc.Replicas[learner]); {
 	case !f.Healthy:
@@ -150,7 +152,7 @@ func (j judge) awaitedDrain(desc *ranges.Descriptor) string {
 		return ""
 	}
 	next := func(drained placement.Condition) (placement.Move, bool) {
-		move, ok := topology.Next(desc, j.view.Rules.Table.Preferred(desc), func(id ranges.NodeID) (standing placement.Standing) {
+		move, ok := topology.Next(placement.Range{Desc: desc, Preferred: j.view.Rules.Table.Preferred(desc)}, func(id ranges.NodeID) (standing placement.Standing) {
 			if node, _ := j.view.Node(id); node.Draining {
 				standing.Condition = drained
 			}

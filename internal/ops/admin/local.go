@@ -42,6 +42,8 @@ type Local struct {
 	RangeBytes int64
 	// OnConfirm takes an operator's word for the node's disk. Set it before the first call.
 	OnConfirm func() error
+	// Disks may be set before the first call.
+	Disks Disks
 
 	node  ranges.NodeID
 	store Store
@@ -53,7 +55,7 @@ type Local struct {
 
 // NewLocal returns the service of the given node.
 func NewLocal(node ranges.NodeID, s Store, view func() *membership.View) *Local {
-	return &Local{node: node, store: s, view: view, reporting: make(chan struct{}, 1)}
+	return &Local{node: node, store: s, view: view, reporting: make(chan struct{}, 1), Disks: unknownDisks{}}
 }
 
 // await returns what start hands to its callback, unless ctx ends first.
@@ -95,7 +97,7 @@ func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.Survey
 	now, about := l.store.Status(), ranges.NodeID(req.GetAbout())
 	resp := &api.SurveyResponse{User: &api.SpaceSurvey{}, System: &api.SpaceSurvey{}}
 	judge, findings, leaseReasons, members := newJudge(l.node, l.view()), groups{}, groups{}, map[uint32]bool{}
-	judge.cut = cutBetween(req.GetCuts())
+	judge.cut, judge.disks = cutBetween(req.GetCuts()), l.Disks
 	summing := req.GetQuestion() == api.SurveyQuestion_SURVEY_QUESTION_STATUS
 	if summing {
 		findings.merge(ailments(l.node, now))
@@ -145,6 +147,7 @@ func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.Survey
 	resp.Findings, resp.LeaseReasons, resp.Members = findings.sorted(), leaseReasons.sorted(), slices.Sorted(maps.Keys(members))
 	resp.Vitals = vitals(now, len(reports), len(resp.User.Served)+len(resp.System.Served))
 	resp.Vitals.RangeBytes = l.RangeBytes
+	resp.Vitals.StoredBytes, resp.Vitals.RoomBytes = l.Disks.Space()
 	subject, listed := l.view().Node(about)
 	resp.ThinksStaying = listed && subject.Staying()
 	resp.Unable = now.Unable && now.NotReady != stats.NoMajority

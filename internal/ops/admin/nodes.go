@@ -63,7 +63,11 @@ func (s *Service) MarkNode(ctx context.Context, req *api.MarkNodeRequest) (*api.
 	case decommission && !req.GetUndo() && node.Staying():
 		answers := askAll(ctx, s, api.AdminLocalServer.Survey, &api.SurveyRequest{About: req.GetNodeId()})
 		check = func() (err error) {
-			if resp.Warning, err = feasible(s.cfg.Members.View(), node, answers); err != nil {
+			view := s.cfg.Members.View()
+			if resp.Warning, err = feasible(view, node, answers); err == nil {
+				err = fits(view, node, answers)
+			}
+			if err != nil {
 				return refusef("node %d cannot be decommissioned: %v", node.ID, err)
 			}
 			return nil

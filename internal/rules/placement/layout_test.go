@@ -69,7 +69,7 @@ func (m *model) makeMoves(upTo Reason) (moves int) {
 	for range 200 {
 		before := moves
 		for i, desc := range m.descs {
-			move, needed := topology.Next(desc, m.homes[i], func(id ranges.NodeID) Standing { return Standing{Replicas: m.replicas[id]} })
+			move, needed := topology.Next(Range{Desc: desc, Preferred: m.homes[i]}, func(id ranges.NodeID) Standing { return Standing{Replicas: m.replicas[id]} })
 			if !needed || move.Reason > upTo {
 				continue
 			}

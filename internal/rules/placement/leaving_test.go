@@ -11,7 +11,7 @@ import (
 func retire(t *testing.T, topology *Topology, desc *ranges.Descriptor, home []string, nodes func(ranges.NodeID) Standing) {
 	t.Helper()
 	for {
-		move, needed := topology.Next(desc, home, nodes)
+		move, needed := topology.Next(Range{Desc: desc, Preferred: home}, nodes)
 		if !needed || move.Reason > Surplus {
 			return
 		}

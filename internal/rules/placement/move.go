@@ -33,6 +33,18 @@ type Move struct {
 	Add    Node
 	Remove ranges.NodeID
 	Reason Reason
+	// InTheWay is set only if no move is made. It lists the nodes that could
+	// have taken a replica which the range needs, if their disks had room.
+	InTheWay []ranges.NodeID
+}
+
+// Range is one whose replicas are to be placed.
+type Range struct {
+	Desc *ranges.Descriptor
+	// Preferred lists the regions where it belongs, best first.
+	Preferred []string
+	// Bytes is the room that a replica needs.
+	Bytes int64
 }
 
 // Condition is what the caller of Next makes of a node.
@@ -57,6 +69,8 @@ const (
 type Standing struct {
 	Condition Condition
 	Replicas  int
+	// Room is how many bytes of new replicas its disk can take.
+	Room int64
 	// Burdened means that it is short of room, or has far more replicas or load than
 	// its region's other nodes. It takes only a replica that has nowhere else to go.
 	Burdened bool
@@ -71,20 +85,8 @@ type Standing struct {
 // Callers that share stale counts will all pick the same node, so they must pace
 // their Uneven moves. They should also put those off until repairs are done, which
 // fill an empty node anyway.
-func (t *Topology) Next(desc *ranges.Descriptor, preferred []string, nodes func(ranges.NodeID) Standing) (Move, bool) {
-	l := layout{Topology: t, nodes: nodes, salt: uint64(desc.ID), shares: t.Shares(preferred)}
-	if l.shares == nil {
-		l.shares = t.divide(t.presentOrder(desc))
-	}
-	for _, r := range desc.Replicas {
-		switch s := t.spots[r.Node]; {
-		case !r.Votes():
-		case s == nil:
-			l.leaving = append(l.leaving, r)
-		default:
-			l.members = append(l.members, s)
-		}
-	}
+func (t *Topology) Next(r Range, nodes func(ranges.NodeID) Standing) (Move, bool) {
+	l := t.layOut(r, nodes)
 	if move, ok := l.refill(); ok {
 		return move, true
 	}
@@ -92,7 +94,7 @@ func (t *Topology) Next(desc *ranges.Descriptor, preferred []string, nodes func(
 		return move, true
 	}
 	if len(l.leaving) > 0 || len(l.members) < Replicas {
-		return Move{}, false
+		return Move{InTheWay: l.inTheWay}, false
 	}
 	if move, ok := l.shed(); ok {
 		return move, true
@@ -100,18 +102,47 @@ func (t *Topology) Next(desc *ranges.Descriptor, preferred []string, nodes func(
 	if move, ok := l.relieve(); ok {
 		return move, true
 	}
-	return l.tidy()
+	if move, ok := l.tidy(); ok {
+		return move, true
+	}
+	return Move{InTheWay: l.inTheWay}, false
 }
 
 // layout is one range's voters.
 type layout struct {
 	*Topology
+	Range
 	nodes  func(ranges.NodeID) Standing
-	salt   uint64
 	shares []Share
 	// members are in the topology, and leaving are not.
 	members []*spot
 	leaving []ranges.Replica
+	// inTheWay is for the Move.
+	inTheWay []ranges.NodeID
+}
+
+func (t *Topology) layOut(r Range, nodes func(ranges.NodeID) Standing) layout {
+	l := layout{Topology: t, Range: r, nodes: nodes, shares: t.Shares(r.Preferred)}
+	if l.shares == nil {
+		l.shares = t.divide(t.presentOrder(r.Desc))
+	}
+	for _, member := range r.Desc.Replicas {
+		switch s := t.spots[member.Node]; {
+		case !member.Votes():
+		case s == nil:
+			l.leaving = append(l.leaving, member)
+		default:
+			l.members = append(l.members, s)
+		}
+	}
+	return l
+}
+
+// allows is the one judge of whether a node may be given a replica of the range, beside the voters
+// that stay. Every move's target has passed it, whatever the move is for. All else is preference.
+func (l *layout) allows(s *spot, staying []*spot) bool {
+	standing := l.nodes(s.ID)
+	return standing.Condition == Usable && standing.Room >= l.Bytes && !slices.Contains(staying, s)
 }
 
 func (l *layout) replicas(id ranges.NodeID) int { return l.nodes(id).Replicas }
@@ -121,20 +152,33 @@ func (l *layout) pick(region string, others []*spot) *spot {
 	if to := l.pickUnburdened(region, others); to != nil {
 		return to
 	}
-	return l.pickAmong(region, others, func(s *spot) bool { return l.nodes(s.ID).Condition == Usable })
+	to := l.pickAmong(region, others, func(*spot) bool { return true })
+	if to == nil {
+		l.noteDisks(region)
+	}
+	return to
+}
+
+// noteDisks lists the nodes of region that lack only the room.
+func (l *layout) noteDisks(region string) {
+	for _, s := range l.rings[region] {
+		standing := l.nodes(s.ID)
+		lacksRoom := standing.Condition == Full || standing.Condition == Usable && standing.Room < l.Bytes
+		if lacksRoom && !slices.Contains(l.members, s) && !slices.Contains(l.inTheWay, s.ID) {
+			l.inTheWay = append(l.inTheWay, s.ID)
+		}
+	}
 }
 
 // pickUnburdened is pick for a move that the range can do without.
 func (l *layout) pickUnburdened(region string, others []*spot) *spot {
-	return l.pickAmong(region, others, func(s *spot) bool {
-		standing := l.nodes(s.ID)
-		return standing.Condition == Usable && !standing.Burdened
-	})
+	return l.pickAmong(region, others, func(s *spot) bool { return !l.nodes(s.ID).Burdened })
 }
 
-func (l *layout) pickAmong(region string, others []*spot, usable func(*spot) bool) *spot {
+func (l *layout) pickAmong(region string, others []*spot, suits func(*spot) bool) *spot {
+	usable := func(s *spot) bool { return l.allows(s, others) && suits(s) }
 	if candidates := l.closest(nil, region, others, usable); len(candidates) > 0 {
-		return emptiest(candidates, l.replicas, l.salt)
+		return emptiest(candidates, l.replicas, uint64(l.Desc.ID))
 	}
 	return nil
 }

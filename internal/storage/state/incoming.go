@@ -15,6 +15,8 @@ type Incoming struct {
 	Header
 	// Vital, which is set before Stage, means that the range has no majority without it.
 	Vital bool
+	// Optional, likewise, means that it is for a new replica, which is taken only if it fits in the engine's Room.
+	Optional bool
 
 	engine *Engine
 	chunks chunkReader
@@ -22,8 +24,8 @@ type Incoming struct {
 	small  []byte
 	tables *tableSet
 	staged bool
-	// admitted is its part of the engine's intake.
-	admitted int64
+	// These are its parts of the engine's intake.
+	admitted, claimed, arrived int64
 
 	// last is the latest record's key, and extent the one that it is in.
 	last   []byte
@@ -53,6 +55,11 @@ func (in *Incoming) readHeader() error {
 
 // Stage reads and verifies the rest of the snapshot. It changes no replica.
 func (in *Incoming) Stage() error {
+	if in.Optional {
+		if err := in.claim(); err != nil {
+			return fmt.Errorf("receiving a snapshot of range %d: %w", in.State.Desc.ID, err)
+		}
+	}
 	for !in.staged {
 		body, err := in.chunks.next()
 		switch {

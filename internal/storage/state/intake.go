@@ -1,6 +1,10 @@
 package state
 
-import "sync/atomic"
+import (
+	"fmt"
+	"sync/atomic"
+	"syscall"
+)
 
 // sparesInReserve is a node's reserve in multiples of SpareBytes. Below it the node calls Reclaim.
 const sparesInReserve = 3
@@ -12,6 +16,30 @@ type intake struct {
 	staged atomic.Int64
 	// installed is what has gone in below the reserve, and has not been followed by a whole Reclaim.
 	installed atomic.Int64
+	// claimed is the whole size of the optional snapshots that are being staged, and arrived what of that is on disk.
+	claimed, arrived atomic.Int64
+}
+
+// Room returns how many bytes of new replicas the disk can take, counting those on their way in as still to come.
+// It leaves the reserve, and half as much again for the log and for the replicas to grow.
+func (e *Engine) Room() (int64, error) {
+	usage, err := e.fs.GetDiskUsage(e.dir)
+	return max(int64(usage.AvailBytes)+e.intake.arrived.Load()-int64(sparesInReserve*e.spare*3/2), 0), err
+}
+
+// claim sets room aside for the whole snapshot, or fails with ENOSPC. Senders judge room by figures that are
+// seconds old, and know nothing of each other, so only the receiver can keep them from filling it together.
+func (in *Incoming) claim() error {
+	if in.engine.spare == 0 || in.State.Size <= 0 {
+		return nil
+	}
+	in.claimed = in.State.Size
+	claimed := in.engine.intake.claimed.Add(in.claimed)
+	room, err := in.engine.Room()
+	if err == nil && claimed > room {
+		err = fmt.Errorf("the disk has room for %d MiB of new replicas, and %d MiB are on their way: %w", room>>20, claimed>>20, syscall.ENOSPC)
+	}
+	return err
 }
 
 // admit counts more bytes of the snapshot, or fails with ENOSPC.
@@ -28,6 +56,10 @@ func (in *Incoming) admit(bytes int) error {
 	}
 	in.admitted += int64(bytes)
 	e.intake.staged.Add(int64(bytes))
+	if in.claimed > 0 && in.tables != nil {
+		in.arrived += int64(bytes)
+		e.intake.arrived.Add(int64(bytes))
+	}
 	return nil
 }
 
@@ -51,5 +83,7 @@ func (in *Incoming) noteInstalled() {
 
 func (in *Incoming) release() {
 	in.engine.intake.staged.Add(-in.admitted)
-	in.admitted = 0
+	in.engine.intake.arrived.Add(-in.arrived)
+	in.engine.intake.claimed.Add(-in.claimed)
+	in.admitted, in.arrived, in.claimed = 0, 0, 0
 }

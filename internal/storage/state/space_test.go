@@ -203,3 +203,33 @@ func TestAVitalSnapshotUsesTheRoomThatCompactionsLeave(t *testing.T) {
 		})
 	}
 }
+
+func TestNewReplicasThatComeTogetherStopShortOfTheReserve(t *testing.T) {
+	const spare = 16 * large
+	from := newNode(t)
+	st := from.create(1, "", "")
+	from.fill(st, "k", large)
+	st.Size = large
+	fs := &gaugedFS{FS: vfs.NewMem()}
+	to := open(t, Options{FS: fs, Dir: "state", SpareBytes: spare})
+	stage := func(want error) *Incoming {
+		t.Helper()
+		in, err := to.Receive(bytes.NewReader(from.snapshot(st)))
+		must(t, err)
+		in.Optional = true
+		if err := in.Stage(); !errors.Is(err, want) {
+			t.Fatalf("got %v, want %v", err, want)
+		}
+		return in
+	}
+	const floor = sparesInReserve * spare * 3 / 2
+	fs.free.Store(floor + large - 1)
+	stage(syscall.ENOSPC).Discard()
+	fs.free.Store(floor + large)
+	first := stage(nil)
+	fs.free.Store(floor)
+	stage(syscall.ENOSPC).Discard()
+	first.Discard()
+	fs.free.Store(floor + large)
+	stage(nil).Discard()
+}

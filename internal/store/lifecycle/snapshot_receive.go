@@ -189,7 +189,8 @@ func (in *Incoming) stage() {
 		in.Finish(err)
 		return
 	}
-	in.accepted = true
+	member, _ := in.State.Desc.On(s.loop.Node)
+	in.accepted, in.Optional = true, !member.Votes() && !in.State.Desc.System()
 	in.Step(in.Stage, in.StartInstall)
 }
 

@@ -48,7 +48,7 @@ func (s *Set) ProposeWrite(e *serve.Evaluated) {
 	if e.GetBackground() {
 		priority = consensus.Lazy
 	}
-	if !e.System() && (r.Upkeep.Slowed() || !r.followersKeepUp()) {
+	if !e.System() && (r.Upkeep.Slowed() || !r.majorityTakes(true)) {
 		r.Shared.Throttled.Store(true)
 	}
 	r.Shared.Requests.Add(1)
@@ -126,30 +126,41 @@ func (s *Set) ProposeWrites(writes []*serve.Evaluated) {
 	})
 }
 
-func (r *Replica) followersKeepUp() bool {
+// majorityTakes reports whether enough followers keep up, and have room if the write grows.
+func (r *Replica) majorityTakes(grows bool) bool {
 	return r.State.Desc.Majority(func(member ranges.Replica) bool {
 		l := r.Set.Peers.Links.Find(member.Node)
-		return l == nil || l.Latest.Strain < health.Strained && l.Condition() != health.Silent
+		return l == nil || l.Latest.Strain < health.Strained && l.Condition() != health.Silent && (!grows || l.Latest.Flags&health.Full == 0)
 	})
+}
+
+// needsFullDisk reports whether the voters that are heard are a majority only with one that is below its reserve.
+// More data would fill that disk and end its node, and the range could then not even delete.
+func (r *Replica) needsFullDisk() bool {
+	heard := func(evenIfFull bool) bool {
+		return r.State.Desc.Majority(func(member ranges.Replica) bool {
+			if l := r.Set.Peers.Links.Find(member.Node); l != nil {
+				return l.Condition() != health.Silent && (evenIfFull || l.Latest.Flags&health.Full == 0)
+			}
+			return evenIfFull || !r.Set.Peers.Self.DiskFull
+		})
+	}
+	return !heard(false) && heard(true)
 }
 
 // admit returns why the range should not take on a write, or nil.
 func (r *Replica) admit(q *serve.Request) *admission.Refusal {
 	s := r.Set
-	hasRoom := func(member ranges.Replica) bool {
-		l := s.Peers.Links.Find(member.Node)
-		return member.Votes() && l != nil && l.Latest.Flags&health.Full == 0 && l.Condition() != health.Silent
-	}
 	switch {
 	case q.System(), batch.Resolves(q.Batch):
 		return nil
-	case s.Peers.Self.DiskFull && q.Shape.Grows && slices.ContainsFunc(r.State.Desc.Replicas, hasRoom):
-		return admission.LeaseLeavingFullDisk
-	case s.Peers.Self.DiskFull && q.Shape.Grows:
+	case q.Shape.Grows && r.needsFullDisk():
 		return admission.DiskFull
+	case q.Shape.Grows && s.Peers.Self.DiskFull:
+		return admission.LeaseLeavingFullDisk
 	case r.Upkeep.OutrunsRepair():
 		return admission.OutrunsRepair
-	case !r.followersKeepUp():
+	case !r.majorityTakes(false):
 		return admission.FollowersBehind
 	}
 	return nil
