@@ -91,11 +91,6 @@ func run[Response any](ctx context.Context, s *Service, call func() (*Response, 
 		// Its own status has the code of a decline.
 		return nil, named(ctx, fmt.Errorf("%w: %w", client.ErrUnavailable, err))
 	}
-	if err := s.turns.begin(ctx); err != nil {
-		return nil, named(ctx, err)
-	}
-	var err error
-	defer func() { s.turns.end(ctx, err) }()
 	resp, err := call()
 	if err != nil {
 		return nil, named(ctx, err)

@@ -2,9 +2,13 @@ package ledgerapi
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/ledger"
 )
 
@@ -15,7 +19,9 @@ func (s *Service) Transfer(ctx context.Context, req *api.LedgerTransferRequest) 
 		if err != nil {
 			return nil, err
 		}
-		return s.transfers.join(ctx, req, func() (*api.LedgerTransferResponse, error) { return transferred(s.payments.Transfer(ctx, t)) })
+		return s.transfers.join(ctx, req, func() (*api.LedgerTransferResponse, error) {
+			return s.inTurn(ctx, t, func() ([]ledger.Receipt, error) { return s.payments.Transfer(ctx, t) })
+		})
 	})
 }
 
@@ -37,7 +43,7 @@ func (s *Service) Capture(ctx context.Context, req *api.CaptureRequest) (*api.Le
 			return nil, err
 		}
 		return s.captures.join(ctx, req, func() (*api.LedgerTransferResponse, error) {
-			return transferred(s.payments.Capture(ctx, m, req.Hold, t))
+			return s.inTurn(ctx, t, func() ([]ledger.Receipt, error) { return s.payments.Capture(ctx, m, req.Hold, t) })
 		})
 	})
 }
@@ -47,6 +53,30 @@ func (s *Service) Void(ctx context.Context, req *api.VoidRequest) (*api.VoidResp
 	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.VoidResponse, error) {
 		return new(api.VoidResponse), s.books.Void(ctx, m, req.Hold)
 	})
+}
+
+// inTurn calls pay, which posts t.
+func (s *Service) inTurn(ctx context.Context, t ledger.Transfer, pay func() ([]ledger.Receipt, error)) (*api.LedgerTransferResponse, error) {
+	var receipts []ledger.Receipt
+	err := s.turns.run(ctx, func() error { return s.reach(ctx, t) }, func() (err error) {
+		receipts, err = pay()
+		return err
+	})
+	return transferred(receipts, err)
+}
+
+// reach returns once the range of each of t's accounts has answered. Any other error is left for the transfer to find.
+func (s *Service) reach(ctx context.Context, t ledger.Transfer) error {
+	var reads errgroup.Group
+	for _, leg := range t.Legs[:min(len(t.Legs), ledger.MaxLegs)] {
+		reads.Go(func() error {
+			if _, err := s.books.Balance(ctx, leg.Merchant); errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded) {
+				return err
+			}
+			return nil
+		})
+	}
+	return reads.Wait()
 }
 
 func transferOf(req *api.LedgerTransferRequest) (ledger.Transfer, error) {

@@ -1,30 +1,41 @@
 package ledgerapi
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/ledger"
 )
 
 // afterDepartures returns turns with 20 calls at work, after the callers of 80 more have left.
 func afterDepartures(t *testing.T, short *bool) *turns {
 	turns := newTurns(func() bool { return *short })
 	gone, leave := context.WithCancel(t.Context())
-	for range 100 {
-		if err := turns.begin(gone); err != nil {
-			t.Fatal(err)
+	turns.wary = waryAnswers
+	for n := range 100 {
+		ctx := gone
+		if n < 20 {
+			ctx = t.Context()
 		}
+		go func() {
+			_ = turns.run(ctx, func() error { return nil }, func() error {
+				<-ctx.Done()
+				return client.ErrOutcomeUnknown
+			})
+		}()
 	}
+	synctest.Wait()
 	leave()
-	for range 80 {
-		turns.end(gone, client.ErrOutcomeUnknown)
-	}
+	synctest.Wait()
 	return turns
 }
 
@@ -67,6 +78,64 @@ func TestCallersThatLeaveARangeThatIsDownKeepNoCallOut(t *testing.T) {
 	})
 }
 
+// The node is short of CPU, the west is down, and callers leave after a second.
+func TestTransfersToARangeThatIsDownKeepNoOtherCallOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New("", func(ctx context.Context, req *api.Request) (*api.Response, error) {
+			if bytes.HasPrefix(req.Batch.ThenOps[0].GetLedger().GetAccount(), []byte("west")) {
+				<-ctx.Done()
+				return &api.Response{Error: &api.Error{Code: api.Code_CODE_UNAVAILABLE}}, nil
+			}
+			return &api.Response{Result: &api.BatchResult{Succeeded: true, Results: []*api.OpResult{{}}}}, nil
+		}, nil)
+		s.Short = func() bool { return true }
+		var calls sync.WaitGroup
+		var refused atomic.Int64
+		for n := range 1000 {
+			payee := ledger.Merchant{Region: []string{"east", "west"}[n%2], Number: 2}
+			calls.Go(func() {
+				ctx, leave := context.WithTimeout(t.Context(), time.Second)
+				defer leave()
+				legs := []ledger.Leg{{Merchant: ledger.Merchant{Region: "east", Number: 1}}, {Merchant: payee}}
+				_, err := s.inTurn(ctx, ledger.Transfer{Legs: legs}, func() ([]ledger.Receipt, error) {
+					if payee.Region == "west" {
+						<-ctx.Done()
+						return nil, client.ErrOutcomeUnknown
+					}
+					time.Sleep(200 * time.Millisecond)
+					return nil, nil
+				})
+				if err != nil && payee.Region == "east" {
+					refused.Add(1)
+				}
+			})
+			time.Sleep(10 * time.Millisecond)
+		}
+		if calls.Wait(); refused.Load() > 0 {
+			t.Errorf("%d of 500 transfers within the east failed", refused.Load())
+		}
+	})
+}
+
+func TestTransfersTakeTurnsFromADepartureUntilCallersStay(t *testing.T) {
+	turns, reached := newTurns(func() bool { return true }), 0
+	run := func(ctx context.Context) {
+		_ = turns.run(ctx, func() error { reached++; return nil }, ctx.Err)
+	}
+	gone, leave := context.WithCancel(t.Context())
+	leave()
+	run(t.Context())
+	if run(gone); reached > 0 {
+		t.Error("accounts were read before any caller had left")
+	}
+	for range 2 * waryAnswers {
+		run(t.Context())
+	}
+	if reached != waryAnswers {
+		t.Errorf("%d transfers took turns", reached)
+	}
+}
+
 func TestTheNewestCallWhoseCallerIsStillThereGoesFirst(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		turns := afterDepartures(t, new(true))
@@ -86,7 +155,7 @@ func TestTheNewestCallWhoseCallerIsStillThereGoesFirst(t *testing.T) {
 		for synctest.Wait(); len(order) < 2; order = append(order, <-started) {
 			for len(started) == 0 {
 				turns.limit -= 1.0 / answersPerLoss
-				turns.end(t.Context(), nil)
+				turns.end(true, false)
 				synctest.Wait()
 			}
 		}

@@ -9,6 +9,19 @@
 **Fix.** A call that ends as unavailable was taken by no range, and does not lower the limit. In the same runs, 0 and 8 posts got `overloaded`.
 This has a price. After a pause under a storm of copies, at 230 or 250 transfers a second, service came back 0 to 3 s later in three pairs of runs. In one unpaired run it took 18 s, against 11 s. The machine was busy.
 
-**What is left.** A transfer with one leg in such a range ends with an unknown outcome, and still counts. With those in place of the west's posts, 458 of 500 got `overloaded`. A call should give up its place while it waits for a range that is down, which the router and the transactions' driver know and the service does not.
+**That was not enough.** A transfer with one leg in such a range ends with an unknown outcome, and still counted. With those in place of the west's posts, 458 of 500 got `overloaded`.
 
-**Test.** `TestCallersThatLeaveARangeThatIsDownKeepNoCallOut` in `internal/ledgerapi`.
+| Option | Verdict |
+|---|---|
+| No call holds a turn while it waits for another node | That is nearly all of a transfer's life, in a storm too, so there would be no limit |
+| A turn lapses after a time | At four turns and 250 ms, 16 stuck transfers a second still take them all |
+| A call that a later one has overtaken gives its turn back | Any balance overtakes any transfer |
+| The router and the driver say that a range is down | The driver knows after 3 s, and is often on another node |
+| **Read each account first, with no turn** | Chosen. A read that is never answered holds nothing and has written nothing |
+
+Only the last was built. The reads cost CPU and a round trip, so they begin when a caller leaves a transfer on a node that is short of CPU, and end after 1,000 answers in a row.
+Calls other than transfers and captures now take no turns, since admission can refuse any of their requests.
+
+**What is left.** A range that fails between the read and the transfer keeps that turn until the caller leaves. So does a debit that waits at its floor behind such a transfer.
+
+**Tests.** `TestCallersThatLeaveARangeThatIsDownKeepNoCallOut` and `TestTransfersToARangeThatIsDownKeepNoOtherCallOut` in `internal/ledgerapi`.
