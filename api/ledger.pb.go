@@ -463,6 +463,615 @@ func (*PostAnswer_Receipt) isPostAnswer_Answer() {}
 
 func (*PostAnswer_Error) isPostAnswer_Answer() {}
 
+type LedgerBatch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// At most 10,000, with at most 50,000 postings and legs in all.
+	Calls []*BatchCall `protobuf:"bytes,1,rep,name=calls,proto3" json:"calls,omitempty"`
+	// If set, a call that has no answer by then fails. The default is a little less than
+	// the deadline of Batch, or else 15 s, and this can only shorten it.
+	TimeoutMillis uint32 `protobuf:"varint,2,opt,name=timeout_millis,json=timeoutMillis,proto3" json:"timeout_millis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerBatch) Reset() {
+	*x = LedgerBatch{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerBatch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerBatch) ProtoMessage() {}
+
+func (x *LedgerBatch) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerBatch.ProtoReflect.Descriptor instead.
+func (*LedgerBatch) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LedgerBatch) GetCalls() []*BatchCall {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+func (x *LedgerBatch) GetTimeoutMillis() uint32 {
+	if x != nil {
+		return x.TimeoutMillis
+	}
+	return 0
+}
+
+// BatchCall is one call of the method that its field is named after.
+type BatchCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Any number. It comes back in the answer.
+	Tag uint64 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	// Types that are valid to be assigned to Call:
+	//
+	//	*BatchCall_Post
+	//	*BatchCall_Transfer
+	//	*BatchCall_OpenAccount
+	//	*BatchCall_Balance
+	//	*BatchCall_GetAccount
+	//	*BatchCall_PostAll
+	//	*BatchCall_Hold
+	//	*BatchCall_Capture
+	//	*BatchCall_Void
+	//	*BatchCall_Reconcile
+	Call          isBatchCall_Call `protobuf_oneof:"call"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchCall) Reset() {
+	*x = BatchCall{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchCall) ProtoMessage() {}
+
+func (x *BatchCall) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchCall.ProtoReflect.Descriptor instead.
+func (*BatchCall) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BatchCall) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *BatchCall) GetCall() isBatchCall_Call {
+	if x != nil {
+		return x.Call
+	}
+	return nil
+}
+
+func (x *BatchCall) GetPost() *PostRequest {
+	if x != nil {
+		if x, ok := x.Call.(*BatchCall_Post); ok {
+			return x.Post
+		}
+	}
+	return nil
+}
+
+func (x *BatchCall) GetTransfer() *LedgerTransferRequest {
+	if x != nil {
+		if x, ok := x.Call.(*BatchCall_Transfer); ok {
+			return x.Transfer
+		}
+	}
+	return nil
+}
+
+func (x *BatchCall) GetOpenAccount() *OpenAccountRequest {
+	if x != nil {
+		if x, ok := x.Call.(*BatchCall_OpenAccount); ok {
+			return x.OpenAccount
+		}
+	}
+	return nil
+}
+
+func (x *BatchCall) GetBalance() *BalanceRequest {
+	if x != nil {
+		if x, ok := x.Call.(*BatchCall_Balance); ok {
+			return x.Balance
+		}
+	}
+	return nil
+}
+
+func (x *BatchCall) GetGetAccount() *AccountRequest {
+	if x != nil {
+		if x, ok := x.Call.(*BatchCall_GetAccount); ok {
+			return x.GetAccount
+		}
+	}
+	return nil
+}
+
+func (x *BatchCall) GetPostAll() *PostAllRequest {
+	if x != nil {
+		if x, ok := x.Call.(*BatchCall_PostAll); ok {
+			return x.PostAll
+		}
+	}
+	return nil
+}
+
+func (x *BatchCall) GetHold() *LedgerHoldRequest {
+	if x != nil {
+		if x, ok := x.Call.(*BatchCall_Hold); ok {
+			return x.Hold
+		}
+	}
+	return nil
+}
+
+func (x *BatchCall) GetCapture() *CaptureRequest {
+	if x != nil {
+		if x, ok := x.Call.(*BatchCall_Capture); ok {
+			return x.Capture
+		}
+	}
+	return nil
+}
+
+func (x *BatchCall) GetVoid() *VoidRequest {
+	if x != nil {
+		if x, ok := x.Call.(*BatchCall_Void); ok {
+			return x.Void
+		}
+	}
+	return nil
+}
+
+func (x *BatchCall) GetReconcile() *AccountRequest {
+	if x != nil {
+		if x, ok := x.Call.(*BatchCall_Reconcile); ok {
+			return x.Reconcile
+		}
+	}
+	return nil
+}
+
+type isBatchCall_Call interface {
+	isBatchCall_Call()
+}
+
+type BatchCall_Post struct {
+	Post *PostRequest `protobuf:"bytes,2,opt,name=post,proto3,oneof"`
+}
+
+type BatchCall_Transfer struct {
+	Transfer *LedgerTransferRequest `protobuf:"bytes,3,opt,name=transfer,proto3,oneof"`
+}
+
+type BatchCall_OpenAccount struct {
+	OpenAccount *OpenAccountRequest `protobuf:"bytes,4,opt,name=open_account,json=openAccount,proto3,oneof"`
+}
+
+type BatchCall_Balance struct {
+	Balance *BalanceRequest `protobuf:"bytes,5,opt,name=balance,proto3,oneof"`
+}
+
+type BatchCall_GetAccount struct {
+	GetAccount *AccountRequest `protobuf:"bytes,6,opt,name=get_account,json=getAccount,proto3,oneof"`
+}
+
+type BatchCall_PostAll struct {
+	PostAll *PostAllRequest `protobuf:"bytes,7,opt,name=post_all,json=postAll,proto3,oneof"`
+}
+
+type BatchCall_Hold struct {
+	Hold *LedgerHoldRequest `protobuf:"bytes,8,opt,name=hold,proto3,oneof"`
+}
+
+type BatchCall_Capture struct {
+	Capture *CaptureRequest `protobuf:"bytes,9,opt,name=capture,proto3,oneof"`
+}
+
+type BatchCall_Void struct {
+	Void *VoidRequest `protobuf:"bytes,10,opt,name=void,proto3,oneof"`
+}
+
+type BatchCall_Reconcile struct {
+	Reconcile *AccountRequest `protobuf:"bytes,11,opt,name=reconcile,proto3,oneof"`
+}
+
+func (*BatchCall_Post) isBatchCall_Call() {}
+
+func (*BatchCall_Transfer) isBatchCall_Call() {}
+
+func (*BatchCall_OpenAccount) isBatchCall_Call() {}
+
+func (*BatchCall_Balance) isBatchCall_Call() {}
+
+func (*BatchCall_GetAccount) isBatchCall_Call() {}
+
+func (*BatchCall_PostAll) isBatchCall_Call() {}
+
+func (*BatchCall_Hold) isBatchCall_Call() {}
+
+func (*BatchCall_Capture) isBatchCall_Call() {}
+
+func (*BatchCall_Void) isBatchCall_Call() {}
+
+func (*BatchCall_Reconcile) isBatchCall_Call() {}
+
+type LedgerAnswers struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From Batch: one for each call, in their order.
+	Answers       []*BatchAnswer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LedgerAnswers) Reset() {
+	*x = LedgerAnswers{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LedgerAnswers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LedgerAnswers) ProtoMessage() {}
+
+func (x *LedgerAnswers) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LedgerAnswers.ProtoReflect.Descriptor instead.
+func (*LedgerAnswers) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *LedgerAnswers) GetAnswers() []*BatchAnswer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+// BatchAnswer has the field of its call, or else an error.
+type BatchAnswer struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Tag   uint64                 `protobuf:"varint,1,opt,name=tag,proto3" json:"tag,omitempty"`
+	// Types that are valid to be assigned to Answer:
+	//
+	//	*BatchAnswer_Post
+	//	*BatchAnswer_Transfer
+	//	*BatchAnswer_OpenAccount
+	//	*BatchAnswer_Balance
+	//	*BatchAnswer_GetAccount
+	//	*BatchAnswer_PostAll
+	//	*BatchAnswer_Hold
+	//	*BatchAnswer_Capture
+	//	*BatchAnswer_Void
+	//	*BatchAnswer_Reconcile
+	//	*BatchAnswer_Error
+	Answer        isBatchAnswer_Answer `protobuf_oneof:"answer"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchAnswer) Reset() {
+	*x = BatchAnswer{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchAnswer) ProtoMessage() {}
+
+func (x *BatchAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchAnswer.ProtoReflect.Descriptor instead.
+func (*BatchAnswer) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *BatchAnswer) GetTag() uint64 {
+	if x != nil {
+		return x.Tag
+	}
+	return 0
+}
+
+func (x *BatchAnswer) GetAnswer() isBatchAnswer_Answer {
+	if x != nil {
+		return x.Answer
+	}
+	return nil
+}
+
+func (x *BatchAnswer) GetPost() *Receipt {
+	if x != nil {
+		if x, ok := x.Answer.(*BatchAnswer_Post); ok {
+			return x.Post
+		}
+	}
+	return nil
+}
+
+func (x *BatchAnswer) GetTransfer() *LedgerTransferResponse {
+	if x != nil {
+		if x, ok := x.Answer.(*BatchAnswer_Transfer); ok {
+			return x.Transfer
+		}
+	}
+	return nil
+}
+
+func (x *BatchAnswer) GetOpenAccount() *Account {
+	if x != nil {
+		if x, ok := x.Answer.(*BatchAnswer_OpenAccount); ok {
+			return x.OpenAccount
+		}
+	}
+	return nil
+}
+
+func (x *BatchAnswer) GetBalance() *BalanceResponse {
+	if x != nil {
+		if x, ok := x.Answer.(*BatchAnswer_Balance); ok {
+			return x.Balance
+		}
+	}
+	return nil
+}
+
+func (x *BatchAnswer) GetGetAccount() *Account {
+	if x != nil {
+		if x, ok := x.Answer.(*BatchAnswer_GetAccount); ok {
+			return x.GetAccount
+		}
+	}
+	return nil
+}
+
+func (x *BatchAnswer) GetPostAll() *PostAllResponse {
+	if x != nil {
+		if x, ok := x.Answer.(*BatchAnswer_PostAll); ok {
+			return x.PostAll
+		}
+	}
+	return nil
+}
+
+func (x *BatchAnswer) GetHold() *LedgerHoldResponse {
+	if x != nil {
+		if x, ok := x.Answer.(*BatchAnswer_Hold); ok {
+			return x.Hold
+		}
+	}
+	return nil
+}
+
+func (x *BatchAnswer) GetCapture() *LedgerTransferResponse {
+	if x != nil {
+		if x, ok := x.Answer.(*BatchAnswer_Capture); ok {
+			return x.Capture
+		}
+	}
+	return nil
+}
+
+func (x *BatchAnswer) GetVoid() *VoidResponse {
+	if x != nil {
+		if x, ok := x.Answer.(*BatchAnswer_Void); ok {
+			return x.Void
+		}
+	}
+	return nil
+}
+
+func (x *BatchAnswer) GetReconcile() *ReconcileResponse {
+	if x != nil {
+		if x, ok := x.Answer.(*BatchAnswer_Reconcile); ok {
+			return x.Reconcile
+		}
+	}
+	return nil
+}
+
+func (x *BatchAnswer) GetError() *CallError {
+	if x != nil {
+		if x, ok := x.Answer.(*BatchAnswer_Error); ok {
+			return x.Error
+		}
+	}
+	return nil
+}
+
+type isBatchAnswer_Answer interface {
+	isBatchAnswer_Answer()
+}
+
+type BatchAnswer_Post struct {
+	Post *Receipt `protobuf:"bytes,2,opt,name=post,proto3,oneof"`
+}
+
+type BatchAnswer_Transfer struct {
+	Transfer *LedgerTransferResponse `protobuf:"bytes,3,opt,name=transfer,proto3,oneof"`
+}
+
+type BatchAnswer_OpenAccount struct {
+	OpenAccount *Account `protobuf:"bytes,4,opt,name=open_account,json=openAccount,proto3,oneof"`
+}
+
+type BatchAnswer_Balance struct {
+	Balance *BalanceResponse `protobuf:"bytes,5,opt,name=balance,proto3,oneof"`
+}
+
+type BatchAnswer_GetAccount struct {
+	GetAccount *Account `protobuf:"bytes,6,opt,name=get_account,json=getAccount,proto3,oneof"`
+}
+
+type BatchAnswer_PostAll struct {
+	PostAll *PostAllResponse `protobuf:"bytes,7,opt,name=post_all,json=postAll,proto3,oneof"`
+}
+
+type BatchAnswer_Hold struct {
+	Hold *LedgerHoldResponse `protobuf:"bytes,8,opt,name=hold,proto3,oneof"`
+}
+
+type BatchAnswer_Capture struct {
+	Capture *LedgerTransferResponse `protobuf:"bytes,9,opt,name=capture,proto3,oneof"`
+}
+
+type BatchAnswer_Void struct {
+	Void *VoidResponse `protobuf:"bytes,10,opt,name=void,proto3,oneof"`
+}
+
+type BatchAnswer_Reconcile struct {
+	Reconcile *ReconcileResponse `protobuf:"bytes,11,opt,name=reconcile,proto3,oneof"`
+}
+
+type BatchAnswer_Error struct {
+	Error *CallError `protobuf:"bytes,15,opt,name=error,proto3,oneof"`
+}
+
+func (*BatchAnswer_Post) isBatchAnswer_Answer() {}
+
+func (*BatchAnswer_Transfer) isBatchAnswer_Answer() {}
+
+func (*BatchAnswer_OpenAccount) isBatchAnswer_Answer() {}
+
+func (*BatchAnswer_Balance) isBatchAnswer_Answer() {}
+
+func (*BatchAnswer_GetAccount) isBatchAnswer_Answer() {}
+
+func (*BatchAnswer_PostAll) isBatchAnswer_Answer() {}
+
+func (*BatchAnswer_Hold) isBatchAnswer_Answer() {}
+
+func (*BatchAnswer_Capture) isBatchAnswer_Answer() {}
+
+func (*BatchAnswer_Void) isBatchAnswer_Answer() {}
+
+func (*BatchAnswer_Reconcile) isBatchAnswer_Answer() {}
+
+func (*BatchAnswer_Error) isBatchAnswer_Answer() {}
+
+type CallError struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One of the names that the service's comment lists.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Its first 256 bytes.
+	Message       string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CallError) Reset() {
+	*x = CallError{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CallError) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CallError) ProtoMessage() {}
+
+func (x *CallError) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CallError.ProtoReflect.Descriptor instead.
+func (*CallError) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CallError) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *CallError) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
 type BalanceRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Merchant      *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
@@ -472,7 +1081,7 @@ type BalanceRequest struct {
 
 func (x *BalanceRequest) Reset() {
 	*x = BalanceRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +1093,7 @@ func (x *BalanceRequest) String() string {
 func (*BalanceRequest) ProtoMessage() {}
 
 func (x *BalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +1106,7 @@ func (x *BalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceRequest.ProtoReflect.Descriptor instead.
 func (*BalanceRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BalanceRequest) GetMerchant() *Merchant {
@@ -516,7 +1125,7 @@ type BalanceResponse struct {
 
 func (x *BalanceResponse) Reset() {
 	*x = BalanceResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +1137,7 @@ func (x *BalanceResponse) String() string {
 func (*BalanceResponse) ProtoMessage() {}
 
 func (x *BalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +1150,7 @@ func (x *BalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BalanceResponse.ProtoReflect.Descriptor instead.
 func (*BalanceResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BalanceResponse) GetBalance() int64 {
@@ -555,14 +1164,16 @@ type ListRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
 	// 1 to 1,000.
-	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Leave out the entries' data.
+	WithoutData   bool `protobuf:"varint,3,opt,name=without_data,json=withoutData,proto3" json:"without_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +1185,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +1198,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListRequest) GetMerchant() *Merchant {
@@ -604,6 +1215,13 @@ func (x *ListRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListRequest) GetWithoutData() bool {
+	if x != nil {
+		return x.WithoutData
+	}
+	return false
+}
+
 type ListResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Entries []*LedgerEntry         `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
@@ -615,7 +1233,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +1245,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +1258,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListResponse) GetEntries() []*LedgerEntry {
@@ -667,7 +1285,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +1297,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +1310,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LookupRequest) GetMerchant() *Merchant {
@@ -731,7 +1349,7 @@ type StatementRequest struct {
 
 func (x *StatementRequest) Reset() {
 	*x = StatementRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +1361,7 @@ func (x *StatementRequest) String() string {
 func (*StatementRequest) ProtoMessage() {}
 
 func (x *StatementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +1374,7 @@ func (x *StatementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementRequest.ProtoReflect.Descriptor instead.
 func (*StatementRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatementRequest) GetMerchant() *Merchant {
@@ -825,7 +1443,7 @@ type StatementResponse struct {
 
 func (x *StatementResponse) Reset() {
 	*x = StatementResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +1455,7 @@ func (x *StatementResponse) String() string {
 func (*StatementResponse) ProtoMessage() {}
 
 func (x *StatementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +1468,7 @@ func (x *StatementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementResponse.ProtoReflect.Descriptor instead.
 func (*StatementResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *StatementResponse) GetEntries() []*LedgerEntry {
@@ -913,7 +1531,7 @@ type LedgerEntry struct {
 
 func (x *LedgerEntry) Reset() {
 	*x = LedgerEntry{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1543,7 @@ func (x *LedgerEntry) String() string {
 func (*LedgerEntry) ProtoMessage() {}
 
 func (x *LedgerEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1556,7 @@ func (x *LedgerEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerEntry.ProtoReflect.Descriptor instead.
 func (*LedgerEntry) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LedgerEntry) GetSeq() int64 {
@@ -1026,7 +1644,7 @@ type LedgerTransferRequest struct {
 
 func (x *LedgerTransferRequest) Reset() {
 	*x = LedgerTransferRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1656,7 @@ func (x *LedgerTransferRequest) String() string {
 func (*LedgerTransferRequest) ProtoMessage() {}
 
 func (x *LedgerTransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1669,7 @@ func (x *LedgerTransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerTransferRequest.ProtoReflect.Descriptor instead.
 func (*LedgerTransferRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LedgerTransferRequest) GetId() string {
@@ -1088,7 +1706,7 @@ type Leg struct {
 
 func (x *Leg) Reset() {
 	*x = Leg{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1718,7 @@ func (x *Leg) String() string {
 func (*Leg) ProtoMessage() {}
 
 func (x *Leg) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1731,7 @@ func (x *Leg) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leg.ProtoReflect.Descriptor instead.
 func (*Leg) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Leg) GetMerchant() *Merchant {
@@ -1147,7 +1765,7 @@ type LedgerTransferResponse struct {
 
 func (x *LedgerTransferResponse) Reset() {
 	*x = LedgerTransferResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1777,7 @@ func (x *LedgerTransferResponse) String() string {
 func (*LedgerTransferResponse) ProtoMessage() {}
 
 func (x *LedgerTransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1790,7 @@ func (x *LedgerTransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerTransferResponse.ProtoReflect.Descriptor instead.
 func (*LedgerTransferResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LedgerTransferResponse) GetReceipts() []*Receipt {
@@ -1193,7 +1811,7 @@ type OpenAccountRequest struct {
 
 func (x *OpenAccountRequest) Reset() {
 	*x = OpenAccountRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1823,7 @@ func (x *OpenAccountRequest) String() string {
 func (*OpenAccountRequest) ProtoMessage() {}
 
 func (x *OpenAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1836,7 @@ func (x *OpenAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenAccountRequest.ProtoReflect.Descriptor instead.
 func (*OpenAccountRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *OpenAccountRequest) GetMerchant() *Merchant {
@@ -1244,7 +1862,7 @@ type AccountRequest struct {
 
 func (x *AccountRequest) Reset() {
 	*x = AccountRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1874,7 @@ func (x *AccountRequest) String() string {
 func (*AccountRequest) ProtoMessage() {}
 
 func (x *AccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1887,7 @@ func (x *AccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRequest.ProtoReflect.Descriptor instead.
 func (*AccountRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AccountRequest) GetMerchant() *Merchant {
@@ -1297,7 +1915,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1927,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1940,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Account) GetCurrency() string {
@@ -1384,7 +2002,7 @@ type LedgerHoldRequest struct {
 
 func (x *LedgerHoldRequest) Reset() {
 	*x = LedgerHoldRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[21]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +2014,7 @@ func (x *LedgerHoldRequest) String() string {
 func (*LedgerHoldRequest) ProtoMessage() {}
 
 func (x *LedgerHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[21]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +2027,7 @@ func (x *LedgerHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerHoldRequest.ProtoReflect.Descriptor instead.
 func (*LedgerHoldRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LedgerHoldRequest) GetMerchant() *Merchant {
@@ -1461,7 +2079,7 @@ type LedgerHoldResponse struct {
 
 func (x *LedgerHoldResponse) Reset() {
 	*x = LedgerHoldResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +2091,7 @@ func (x *LedgerHoldResponse) String() string {
 func (*LedgerHoldResponse) ProtoMessage() {}
 
 func (x *LedgerHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[22]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +2104,7 @@ func (x *LedgerHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerHoldResponse.ProtoReflect.Descriptor instead.
 func (*LedgerHoldResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LedgerHoldResponse) GetState() string {
@@ -1523,7 +2141,7 @@ type CaptureRequest struct {
 
 func (x *CaptureRequest) Reset() {
 	*x = CaptureRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +2153,7 @@ func (x *CaptureRequest) String() string {
 func (*CaptureRequest) ProtoMessage() {}
 
 func (x *CaptureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +2166,7 @@ func (x *CaptureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureRequest.ProtoReflect.Descriptor instead.
 func (*CaptureRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CaptureRequest) GetMerchant() *Merchant {
@@ -1583,7 +2201,7 @@ type VoidRequest struct {
 
 func (x *VoidRequest) Reset() {
 	*x = VoidRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[24]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1595,7 +2213,7 @@ func (x *VoidRequest) String() string {
 func (*VoidRequest) ProtoMessage() {}
 
 func (x *VoidRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[24]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1608,7 +2226,7 @@ func (x *VoidRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidRequest.ProtoReflect.Descriptor instead.
 func (*VoidRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *VoidRequest) GetMerchant() *Merchant {
@@ -1633,7 +2251,7 @@ type VoidResponse struct {
 
 func (x *VoidResponse) Reset() {
 	*x = VoidResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[25]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +2263,7 @@ func (x *VoidResponse) String() string {
 func (*VoidResponse) ProtoMessage() {}
 
 func (x *VoidResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[25]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +2276,7 @@ func (x *VoidResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidResponse.ProtoReflect.Descriptor instead.
 func (*VoidResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 type TrialBalanceRequest struct {
@@ -1671,7 +2289,7 @@ type TrialBalanceRequest struct {
 
 func (x *TrialBalanceRequest) Reset() {
 	*x = TrialBalanceRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +2301,7 @@ func (x *TrialBalanceRequest) String() string {
 func (*TrialBalanceRequest) ProtoMessage() {}
 
 func (x *TrialBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +2314,7 @@ func (x *TrialBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialBalanceRequest.ProtoReflect.Descriptor instead.
 func (*TrialBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TrialBalanceRequest) GetPrefix() string {
@@ -1719,7 +2337,7 @@ type TrialBalanceResponse struct {
 
 func (x *TrialBalanceResponse) Reset() {
 	*x = TrialBalanceResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +2349,7 @@ func (x *TrialBalanceResponse) String() string {
 func (*TrialBalanceResponse) ProtoMessage() {}
 
 func (x *TrialBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +2362,7 @@ func (x *TrialBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialBalanceResponse.ProtoReflect.Descriptor instead.
 func (*TrialBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TrialBalanceResponse) GetTotals() map[string]string {
@@ -1787,7 +2405,7 @@ type LedgerFeedRequest struct {
 
 func (x *LedgerFeedRequest) Reset() {
 	*x = LedgerFeedRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1799,7 +2417,7 @@ func (x *LedgerFeedRequest) String() string {
 func (*LedgerFeedRequest) ProtoMessage() {}
 
 func (x *LedgerFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1812,7 +2430,7 @@ func (x *LedgerFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFeedRequest.ProtoReflect.Descriptor instead.
 func (*LedgerFeedRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LedgerFeedRequest) GetPrefix() string {
@@ -1865,7 +2483,7 @@ type LedgerFeedResponse struct {
 
 func (x *LedgerFeedResponse) Reset() {
 	*x = LedgerFeedResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[29]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2495,7 @@ func (x *LedgerFeedResponse) String() string {
 func (*LedgerFeedResponse) ProtoMessage() {}
 
 func (x *LedgerFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[29]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2508,7 @@ func (x *LedgerFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFeedResponse.ProtoReflect.Descriptor instead.
 func (*LedgerFeedResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LedgerFeedResponse) GetEntries() []*PostedEntry {
@@ -1926,7 +2544,7 @@ type PostedEntry struct {
 
 func (x *PostedEntry) Reset() {
 	*x = PostedEntry{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[30]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1938,7 +2556,7 @@ func (x *PostedEntry) String() string {
 func (*PostedEntry) ProtoMessage() {}
 
 func (x *PostedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[30]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1951,7 +2569,7 @@ func (x *PostedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostedEntry.ProtoReflect.Descriptor instead.
 func (*PostedEntry) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PostedEntry) GetMerchant() *Merchant {
@@ -1988,7 +2606,7 @@ type LedgerMark struct {
 
 func (x *LedgerMark) Reset() {
 	*x = LedgerMark{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[31]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2618,7 @@ func (x *LedgerMark) String() string {
 func (*LedgerMark) ProtoMessage() {}
 
 func (x *LedgerMark) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[31]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2631,7 @@ func (x *LedgerMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMark.ProtoReflect.Descriptor instead.
 func (*LedgerMark) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *LedgerMark) GetCursor() string {
@@ -2044,14 +2662,17 @@ type ListAccountsRequest struct {
 	// The next of the page before.
 	After []byte `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	// 1 to 1,000.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Reconcile the small accounts on the way, and only count those that add up. The page then has
+	// those that need a call of Reconcile, and ends after a few seconds even if it is empty.
+	SkipSound     bool `protobuf:"varint,4,opt,name=skip_sound,json=skipSound,proto3" json:"skip_sound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[32]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2684,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[32]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2697,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListAccountsRequest) GetPrefix() string {
@@ -2100,18 +2721,28 @@ func (x *ListAccountsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ListAccountsRequest) GetSkipSound() bool {
+	if x != nil {
+		return x.SkipSound
+	}
+	return false
+}
+
 type ListAccountsResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Merchants []*Merchant            `protobuf:"bytes,1,rep,name=merchants,proto3" json:"merchants,omitempty"`
 	// Empty after the last page.
-	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	Next []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	// With skip_sound: the accounts that have been left out, and their entries.
+	SoundAccounts int64 `protobuf:"varint,3,opt,name=sound_accounts,json=soundAccounts,proto3" json:"sound_accounts,omitempty"`
+	SoundEntries  int64 `protobuf:"varint,4,opt,name=sound_entries,json=soundEntries,proto3" json:"sound_entries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[33]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2754,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[33]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2767,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListAccountsResponse) GetMerchants() []*Merchant {
@@ -2153,6 +2784,20 @@ func (x *ListAccountsResponse) GetNext() []byte {
 	return nil
 }
 
+func (x *ListAccountsResponse) GetSoundAccounts() int64 {
+	if x != nil {
+		return x.SoundAccounts
+	}
+	return 0
+}
+
+func (x *ListAccountsResponse) GetSoundEntries() int64 {
+	if x != nil {
+		return x.SoundEntries
+	}
+	return 0
+}
+
 type ReconcileResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Entries       int64                  `protobuf:"varint,1,opt,name=entries,proto3" json:"entries,omitempty"`
@@ -2163,7 +2808,7 @@ type ReconcileResponse struct {
 
 func (x *ReconcileResponse) Reset() {
 	*x = ReconcileResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[34]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2820,7 @@ func (x *ReconcileResponse) String() string {
 func (*ReconcileResponse) ProtoMessage() {}
 
 func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[34]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2833,7 @@ func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileResponse.ProtoReflect.Descriptor instead.
 func (*ReconcileResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReconcileResponse) GetEntries() int64 {
@@ -2213,7 +2858,7 @@ type TornTransfersRequest struct {
 
 func (x *TornTransfersRequest) Reset() {
 	*x = TornTransfersRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[35]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2225,7 +2870,7 @@ func (x *TornTransfersRequest) String() string {
 func (*TornTransfersRequest) ProtoMessage() {}
 
 func (x *TornTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[35]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2238,7 +2883,7 @@ func (x *TornTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TornTransfersRequest.ProtoReflect.Descriptor instead.
 func (*TornTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 type TornTransfersResponse struct {
@@ -2253,7 +2898,7 @@ type TornTransfersResponse struct {
 
 func (x *TornTransfersResponse) Reset() {
 	*x = TornTransfersResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[36]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2265,7 +2910,7 @@ func (x *TornTransfersResponse) String() string {
 func (*TornTransfersResponse) ProtoMessage() {}
 
 func (x *TornTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[36]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2278,7 +2923,7 @@ func (x *TornTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TornTransfersResponse.ProtoReflect.Descriptor instead.
 func (*TornTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *TornTransfersResponse) GetTransfers() []*TornTransfer {
@@ -2310,7 +2955,7 @@ type TornTransfer struct {
 
 func (x *TornTransfer) Reset() {
 	*x = TornTransfer{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[37]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2322,7 +2967,7 @@ func (x *TornTransfer) String() string {
 func (*TornTransfer) ProtoMessage() {}
 
 func (x *TornTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[37]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2335,7 +2980,7 @@ func (x *TornTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TornTransfer.ProtoReflect.Descriptor instead.
 func (*TornTransfer) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TornTransfer) GetId() []byte {
@@ -2400,14 +3045,54 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"PostAnswer\x123\n" +
 	"\areceipt\x18\x01 \x01(\v2\x17.leasekeeper.v1.ReceiptH\x00R\areceipt\x12\x16\n" +
 	"\x05error\x18\x02 \x01(\tH\x00R\x05errorB\b\n" +
-	"\x06answer\"F\n" +
+	"\x06answer\"e\n" +
+	"\vLedgerBatch\x12/\n" +
+	"\x05calls\x18\x01 \x03(\v2\x19.leasekeeper.v1.BatchCallR\x05calls\x12%\n" +
+	"\x0etimeout_millis\x18\x02 \x01(\rR\rtimeoutMillis\"\x8a\x05\n" +
+	"\tBatchCall\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\x04R\x03tag\x121\n" +
+	"\x04post\x18\x02 \x01(\v2\x1b.leasekeeper.v1.PostRequestH\x00R\x04post\x12C\n" +
+	"\btransfer\x18\x03 \x01(\v2%.leasekeeper.v1.LedgerTransferRequestH\x00R\btransfer\x12G\n" +
+	"\fopen_account\x18\x04 \x01(\v2\".leasekeeper.v1.OpenAccountRequestH\x00R\vopenAccount\x12:\n" +
+	"\abalance\x18\x05 \x01(\v2\x1e.leasekeeper.v1.BalanceRequestH\x00R\abalance\x12A\n" +
+	"\vget_account\x18\x06 \x01(\v2\x1e.leasekeeper.v1.AccountRequestH\x00R\n" +
+	"getAccount\x12;\n" +
+	"\bpost_all\x18\a \x01(\v2\x1e.leasekeeper.v1.PostAllRequestH\x00R\apostAll\x127\n" +
+	"\x04hold\x18\b \x01(\v2!.leasekeeper.v1.LedgerHoldRequestH\x00R\x04hold\x12:\n" +
+	"\acapture\x18\t \x01(\v2\x1e.leasekeeper.v1.CaptureRequestH\x00R\acapture\x121\n" +
+	"\x04void\x18\n" +
+	" \x01(\v2\x1b.leasekeeper.v1.VoidRequestH\x00R\x04void\x12>\n" +
+	"\treconcile\x18\v \x01(\v2\x1e.leasekeeper.v1.AccountRequestH\x00R\treconcileB\x06\n" +
+	"\x04call\"F\n" +
+	"\rLedgerAnswers\x125\n" +
+	"\aanswers\x18\x01 \x03(\v2\x1b.leasekeeper.v1.BatchAnswerR\aanswers\"\xbb\x05\n" +
+	"\vBatchAnswer\x12\x10\n" +
+	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12-\n" +
+	"\x04post\x18\x02 \x01(\v2\x17.leasekeeper.v1.ReceiptH\x00R\x04post\x12D\n" +
+	"\btransfer\x18\x03 \x01(\v2&.leasekeeper.v1.LedgerTransferResponseH\x00R\btransfer\x12<\n" +
+	"\fopen_account\x18\x04 \x01(\v2\x17.leasekeeper.v1.AccountH\x00R\vopenAccount\x12;\n" +
+	"\abalance\x18\x05 \x01(\v2\x1f.leasekeeper.v1.BalanceResponseH\x00R\abalance\x12:\n" +
+	"\vget_account\x18\x06 \x01(\v2\x17.leasekeeper.v1.AccountH\x00R\n" +
+	"getAccount\x12<\n" +
+	"\bpost_all\x18\a \x01(\v2\x1f.leasekeeper.v1.PostAllResponseH\x00R\apostAll\x128\n" +
+	"\x04hold\x18\b \x01(\v2\".leasekeeper.v1.LedgerHoldResponseH\x00R\x04hold\x12B\n" +
+	"\acapture\x18\t \x01(\v2&.leasekeeper.v1.LedgerTransferResponseH\x00R\acapture\x122\n" +
+	"\x04void\x18\n" +
+	" \x01(\v2\x1c.leasekeeper.v1.VoidResponseH\x00R\x04void\x12A\n" +
+	"\treconcile\x18\v \x01(\v2!.leasekeeper.v1.ReconcileResponseH\x00R\treconcile\x121\n" +
+	"\x05error\x18\x0f \x01(\v2\x19.leasekeeper.v1.CallErrorH\x00R\x05errorB\b\n" +
+	"\x06answer\"9\n" +
+	"\tCallError\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"F\n" +
 	"\x0eBalanceRequest\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\"+\n" +
 	"\x0fBalanceResponse\x12\x18\n" +
-	"\abalance\x18\x01 \x01(\x03R\abalance\"Y\n" +
+	"\abalance\x18\x01 \x01(\x03R\abalance\"|\n" +
 	"\vListRequest\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\rR\x05limit\"c\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\x12!\n" +
+	"\fwithout_data\x18\x03 \x01(\bR\vwithoutData\"c\n" +
 	"\fListResponse\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.leasekeeper.v1.LedgerEntryR\aentries\x12\x1c\n" +
 	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"U\n" +
@@ -2517,14 +3202,18 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x12\x1d\n" +
 	"\n" +
-	"unix_milli\x18\x03 \x01(\x03R\tunixMilli\"Y\n" +
+	"unix_milli\x18\x03 \x01(\x03R\tunixMilli\"x\n" +
 	"\x13ListAccountsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"b\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1d\n" +
+	"\n" +
+	"skip_sound\x18\x04 \x01(\bR\tskipSound\"\xae\x01\n" +
 	"\x14ListAccountsResponse\x126\n" +
 	"\tmerchants\x18\x01 \x03(\v2\x18.leasekeeper.v1.MerchantR\tmerchants\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\fR\x04next\"G\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\x12%\n" +
+	"\x0esound_accounts\x18\x03 \x01(\x03R\rsoundAccounts\x12#\n" +
+	"\rsound_entries\x18\x04 \x01(\x03R\fsoundEntries\"G\n" +
 	"\x11ReconcileResponse\x12\x18\n" +
 	"\aentries\x18\x01 \x01(\x03R\aentries\x12\x18\n" +
 	"\abalance\x18\x02 \x01(\x03R\abalance\"\x16\n" +
@@ -2536,10 +3225,12 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\btransfer\x18\x02 \x01(\tR\btransfer\x124\n" +
 	"\bmerchant\x18\x03 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x03R\x03sum2\x8a\v\n" +
+	"\x03sum\x18\x04 \x01(\x03R\x03sum2\x9e\f\n" +
 	"\x06Ledger\x12<\n" +
 	"\x04Post\x12\x1b.leasekeeper.v1.PostRequest\x1a\x17.leasekeeper.v1.Receipt\x12J\n" +
-	"\aPostAll\x12\x1e.leasekeeper.v1.PostAllRequest\x1a\x1f.leasekeeper.v1.PostAllResponse\x12J\n" +
+	"\aPostAll\x12\x1e.leasekeeper.v1.PostAllRequest\x1a\x1f.leasekeeper.v1.PostAllResponse\x12C\n" +
+	"\x05Batch\x12\x1b.leasekeeper.v1.LedgerBatch\x1a\x1d.leasekeeper.v1.LedgerAnswers\x12M\n" +
+	"\vBatchStream\x12\x1b.leasekeeper.v1.LedgerBatch\x1a\x1d.leasekeeper.v1.LedgerAnswers(\x010\x01\x12J\n" +
 	"\aBalance\x12\x1e.leasekeeper.v1.BalanceRequest\x1a\x1f.leasekeeper.v1.BalanceResponse\x12A\n" +
 	"\x04List\x12\x1b.leasekeeper.v1.ListRequest\x1a\x1c.leasekeeper.v1.ListResponse\x12D\n" +
 	"\x06Lookup\x12\x1d.leasekeeper.v1.LookupRequest\x1a\x1b.leasekeeper.v1.LedgerEntry\x12P\n" +
@@ -2570,7 +3261,7 @@ func file_leasekeeper_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_ledger_proto_rawDescData
 }
 
-var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*Merchant)(nil),               // 0: leasekeeper.v1.Merchant
 	(*Posting)(nil),                // 1: leasekeeper.v1.Posting
@@ -2579,38 +3270,43 @@ var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*PostAllRequest)(nil),         // 4: leasekeeper.v1.PostAllRequest
 	(*PostAllResponse)(nil),        // 5: leasekeeper.v1.PostAllResponse
 	(*PostAnswer)(nil),             // 6: leasekeeper.v1.PostAnswer
-	(*BalanceRequest)(nil),         // 7: leasekeeper.v1.BalanceRequest
-	(*BalanceResponse)(nil),        // 8: leasekeeper.v1.BalanceResponse
-	(*ListRequest)(nil),            // 9: leasekeeper.v1.ListRequest
-	(*ListResponse)(nil),           // 10: leasekeeper.v1.ListResponse
-	(*LookupRequest)(nil),          // 11: leasekeeper.v1.LookupRequest
-	(*StatementRequest)(nil),       // 12: leasekeeper.v1.StatementRequest
-	(*StatementResponse)(nil),      // 13: leasekeeper.v1.StatementResponse
-	(*LedgerEntry)(nil),            // 14: leasekeeper.v1.LedgerEntry
-	(*LedgerTransferRequest)(nil),  // 15: leasekeeper.v1.LedgerTransferRequest
-	(*Leg)(nil),                    // 16: leasekeeper.v1.Leg
-	(*LedgerTransferResponse)(nil), // 17: leasekeeper.v1.LedgerTransferResponse
-	(*OpenAccountRequest)(nil),     // 18: leasekeeper.v1.OpenAccountRequest
-	(*AccountRequest)(nil),         // 19: leasekeeper.v1.AccountRequest
-	(*Account)(nil),                // 20: leasekeeper.v1.Account
-	(*LedgerHoldRequest)(nil),      // 21: leasekeeper.v1.LedgerHoldRequest
-	(*LedgerHoldResponse)(nil),     // 22: leasekeeper.v1.LedgerHoldResponse
-	(*CaptureRequest)(nil),         // 23: leasekeeper.v1.CaptureRequest
-	(*VoidRequest)(nil),            // 24: leasekeeper.v1.VoidRequest
-	(*VoidResponse)(nil),           // 25: leasekeeper.v1.VoidResponse
-	(*TrialBalanceRequest)(nil),    // 26: leasekeeper.v1.TrialBalanceRequest
-	(*TrialBalanceResponse)(nil),   // 27: leasekeeper.v1.TrialBalanceResponse
-	(*LedgerFeedRequest)(nil),      // 28: leasekeeper.v1.LedgerFeedRequest
-	(*LedgerFeedResponse)(nil),     // 29: leasekeeper.v1.LedgerFeedResponse
-	(*PostedEntry)(nil),            // 30: leasekeeper.v1.PostedEntry
-	(*LedgerMark)(nil),             // 31: leasekeeper.v1.LedgerMark
-	(*ListAccountsRequest)(nil),    // 32: leasekeeper.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 33: leasekeeper.v1.ListAccountsResponse
-	(*ReconcileResponse)(nil),      // 34: leasekeeper.v1.ReconcileResponse
-	(*TornTransfersRequest)(nil),   // 35: leasekeeper.v1.TornTransfersRequest
-	(*TornTransfersResponse)(nil),  // 36: leasekeeper.v1.TornTransfersResponse
-	(*TornTransfer)(nil),           // 37: leasekeeper.v1.TornTransfer
-	nil,                            // 38: leasekeeper.v1.TrialBalanceResponse.TotalsEntry
+	(*LedgerBatch)(nil),            // 7: leasekeeper.v1.LedgerBatch
+	(*BatchCall)(nil),              // 8: leasekeeper.v1.BatchCall
+	(*LedgerAnswers)(nil),          // 9: leasekeeper.v1.LedgerAnswers
+	(*BatchAnswer)(nil),            // 10: leasekeeper.v1.BatchAnswer
+	(*CallError)(nil),              // 11: leasekeeper.v1.CallError
+	(*BalanceRequest)(nil),         // 12: leasekeeper.v1.BalanceRequest
+	(*BalanceResponse)(nil),        // 13: leasekeeper.v1.BalanceResponse
+	(*ListRequest)(nil),            // 14: leasekeeper.v1.ListRequest
+	(*ListResponse)(nil),           // 15: leasekeeper.v1.ListResponse
+	(*LookupRequest)(nil),          // 16: leasekeeper.v1.LookupRequest
+	(*StatementRequest)(nil),       // 17: leasekeeper.v1.StatementRequest
+	(*StatementResponse)(nil),      // 18: leasekeeper.v1.StatementResponse
+	(*LedgerEntry)(nil),            // 19: leasekeeper.v1.LedgerEntry
+	(*LedgerTransferRequest)(nil),  // 20: leasekeeper.v1.LedgerTransferRequest
+	(*Leg)(nil),                    // 21: leasekeeper.v1.Leg
+	(*LedgerTransferResponse)(nil), // 22: leasekeeper.v1.LedgerTransferResponse
+	(*OpenAccountRequest)(nil),     // 23: leasekeeper.v1.OpenAccountRequest
+	(*AccountRequest)(nil),         // 24: leasekeeper.v1.AccountRequest
+	(*Account)(nil),                // 25: leasekeeper.v1.Account
+	(*LedgerHoldRequest)(nil),      // 26: leasekeeper.v1.LedgerHoldRequest
+	(*LedgerHoldResponse)(nil),     // 27: leasekeeper.v1.LedgerHoldResponse
+	(*CaptureRequest)(nil),         // 28: leasekeeper.v1.CaptureRequest
+	(*VoidRequest)(nil),            // 29: leasekeeper.v1.VoidRequest
+	(*VoidResponse)(nil),           // 30: leasekeeper.v1.VoidResponse
+	(*TrialBalanceRequest)(nil),    // 31: leasekeeper.v1.TrialBalanceRequest
+	(*TrialBalanceResponse)(nil),   // 32: leasekeeper.v1.TrialBalanceResponse
+	(*LedgerFeedRequest)(nil),      // 33: leasekeeper.v1.LedgerFeedRequest
+	(*LedgerFeedResponse)(nil),     // 34: leasekeeper.v1.LedgerFeedResponse
+	(*PostedEntry)(nil),            // 35: leasekeeper.v1.PostedEntry
+	(*LedgerMark)(nil),             // 36: leasekeeper.v1.LedgerMark
+	(*ListAccountsRequest)(nil),    // 37: leasekeeper.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),   // 38: leasekeeper.v1.ListAccountsResponse
+	(*ReconcileResponse)(nil),      // 39: leasekeeper.v1.ReconcileResponse
+	(*TornTransfersRequest)(nil),   // 40: leasekeeper.v1.TornTransfersRequest
+	(*TornTransfersResponse)(nil),  // 41: leasekeeper.v1.TornTransfersResponse
+	(*TornTransfer)(nil),           // 42: leasekeeper.v1.TornTransfer
+	nil,                            // 43: leasekeeper.v1.TrialBalanceResponse.TotalsEntry
 }
 var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: leasekeeper.v1.PostRequest.merchant:type_name -> leasekeeper.v1.Merchant
@@ -2619,71 +3315,98 @@ var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	1,  // 3: leasekeeper.v1.PostAllRequest.postings:type_name -> leasekeeper.v1.Posting
 	6,  // 4: leasekeeper.v1.PostAllResponse.answers:type_name -> leasekeeper.v1.PostAnswer
 	3,  // 5: leasekeeper.v1.PostAnswer.receipt:type_name -> leasekeeper.v1.Receipt
-	0,  // 6: leasekeeper.v1.BalanceRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 7: leasekeeper.v1.ListRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	14, // 8: leasekeeper.v1.ListResponse.entries:type_name -> leasekeeper.v1.LedgerEntry
-	0,  // 9: leasekeeper.v1.LookupRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 10: leasekeeper.v1.StatementRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	14, // 11: leasekeeper.v1.StatementResponse.entries:type_name -> leasekeeper.v1.LedgerEntry
-	16, // 12: leasekeeper.v1.LedgerTransferRequest.legs:type_name -> leasekeeper.v1.Leg
-	0,  // 13: leasekeeper.v1.Leg.merchant:type_name -> leasekeeper.v1.Merchant
-	3,  // 14: leasekeeper.v1.LedgerTransferResponse.receipts:type_name -> leasekeeper.v1.Receipt
-	0,  // 15: leasekeeper.v1.OpenAccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 16: leasekeeper.v1.AccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 17: leasekeeper.v1.LedgerHoldRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 18: leasekeeper.v1.CaptureRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	15, // 19: leasekeeper.v1.CaptureRequest.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
-	0,  // 20: leasekeeper.v1.VoidRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	38, // 21: leasekeeper.v1.TrialBalanceResponse.totals:type_name -> leasekeeper.v1.TrialBalanceResponse.TotalsEntry
-	31, // 22: leasekeeper.v1.TrialBalanceResponse.mark:type_name -> leasekeeper.v1.LedgerMark
-	30, // 23: leasekeeper.v1.LedgerFeedResponse.entries:type_name -> leasekeeper.v1.PostedEntry
-	31, // 24: leasekeeper.v1.LedgerFeedResponse.mark:type_name -> leasekeeper.v1.LedgerMark
-	0,  // 25: leasekeeper.v1.PostedEntry.merchant:type_name -> leasekeeper.v1.Merchant
-	14, // 26: leasekeeper.v1.PostedEntry.entry:type_name -> leasekeeper.v1.LedgerEntry
-	0,  // 27: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
-	37, // 28: leasekeeper.v1.TornTransfersResponse.transfers:type_name -> leasekeeper.v1.TornTransfer
-	0,  // 29: leasekeeper.v1.TornTransfer.merchant:type_name -> leasekeeper.v1.Merchant
-	2,  // 30: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
-	4,  // 31: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
-	7,  // 32: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
-	9,  // 33: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
-	11, // 34: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
-	12, // 35: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
-	15, // 36: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
-	21, // 37: leasekeeper.v1.Ledger.Hold:input_type -> leasekeeper.v1.LedgerHoldRequest
-	23, // 38: leasekeeper.v1.Ledger.Capture:input_type -> leasekeeper.v1.CaptureRequest
-	24, // 39: leasekeeper.v1.Ledger.Void:input_type -> leasekeeper.v1.VoidRequest
-	18, // 40: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
-	19, // 41: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
-	19, // 42: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
-	32, // 43: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
-	19, // 44: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
-	35, // 45: leasekeeper.v1.Ledger.TornTransfers:input_type -> leasekeeper.v1.TornTransfersRequest
-	26, // 46: leasekeeper.v1.Ledger.TrialBalance:input_type -> leasekeeper.v1.TrialBalanceRequest
-	28, // 47: leasekeeper.v1.Ledger.Feed:input_type -> leasekeeper.v1.LedgerFeedRequest
-	3,  // 48: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
-	5,  // 49: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
-	8,  // 50: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
-	10, // 51: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
-	14, // 52: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
-	13, // 53: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
-	17, // 54: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
-	22, // 55: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
-	17, // 56: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
-	25, // 57: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
-	20, // 58: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
-	20, // 59: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
-	20, // 60: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
-	33, // 61: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
-	34, // 62: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
-	36, // 63: leasekeeper.v1.Ledger.TornTransfers:output_type -> leasekeeper.v1.TornTransfersResponse
-	27, // 64: leasekeeper.v1.Ledger.TrialBalance:output_type -> leasekeeper.v1.TrialBalanceResponse
-	29, // 65: leasekeeper.v1.Ledger.Feed:output_type -> leasekeeper.v1.LedgerFeedResponse
-	48, // [48:66] is the sub-list for method output_type
-	30, // [30:48] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	8,  // 6: leasekeeper.v1.LedgerBatch.calls:type_name -> leasekeeper.v1.BatchCall
+	2,  // 7: leasekeeper.v1.BatchCall.post:type_name -> leasekeeper.v1.PostRequest
+	20, // 8: leasekeeper.v1.BatchCall.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
+	23, // 9: leasekeeper.v1.BatchCall.open_account:type_name -> leasekeeper.v1.OpenAccountRequest
+	12, // 10: leasekeeper.v1.BatchCall.balance:type_name -> leasekeeper.v1.BalanceRequest
+	24, // 11: leasekeeper.v1.BatchCall.get_account:type_name -> leasekeeper.v1.AccountRequest
+	4,  // 12: leasekeeper.v1.BatchCall.post_all:type_name -> leasekeeper.v1.PostAllRequest
+	26, // 13: leasekeeper.v1.BatchCall.hold:type_name -> leasekeeper.v1.LedgerHoldRequest
+	28, // 14: leasekeeper.v1.BatchCall.capture:type_name -> leasekeeper.v1.CaptureRequest
+	29, // 15: leasekeeper.v1.BatchCall.void:type_name -> leasekeeper.v1.VoidRequest
+	24, // 16: leasekeeper.v1.BatchCall.reconcile:type_name -> leasekeeper.v1.AccountRequest
+	10, // 17: leasekeeper.v1.LedgerAnswers.answers:type_name -> leasekeeper.v1.BatchAnswer
+	3,  // 18: leasekeeper.v1.BatchAnswer.post:type_name -> leasekeeper.v1.Receipt
+	22, // 19: leasekeeper.v1.BatchAnswer.transfer:type_name -> leasekeeper.v1.LedgerTransferResponse
+	25, // 20: leasekeeper.v1.BatchAnswer.open_account:type_name -> leasekeeper.v1.Account
+	13, // 21: leasekeeper.v1.BatchAnswer.balance:type_name -> leasekeeper.v1.BalanceResponse
+	25, // 22: leasekeeper.v1.BatchAnswer.get_account:type_name -> leasekeeper.v1.Account
+	5,  // 23: leasekeeper.v1.BatchAnswer.post_all:type_name -> leasekeeper.v1.PostAllResponse
+	27, // 24: leasekeeper.v1.BatchAnswer.hold:type_name -> leasekeeper.v1.LedgerHoldResponse
+	22, // 25: leasekeeper.v1.BatchAnswer.capture:type_name -> leasekeeper.v1.LedgerTransferResponse
+	30, // 26: leasekeeper.v1.BatchAnswer.void:type_name -> leasekeeper.v1.VoidResponse
+	39, // 27: leasekeeper.v1.BatchAnswer.reconcile:type_name -> leasekeeper.v1.ReconcileResponse
+	11, // 28: leasekeeper.v1.BatchAnswer.error:type_name -> leasekeeper.v1.CallError
+	0,  // 29: leasekeeper.v1.BalanceRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 30: leasekeeper.v1.ListRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	19, // 31: leasekeeper.v1.ListResponse.entries:type_name -> leasekeeper.v1.LedgerEntry
+	0,  // 32: leasekeeper.v1.LookupRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 33: leasekeeper.v1.StatementRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	19, // 34: leasekeeper.v1.StatementResponse.entries:type_name -> leasekeeper.v1.LedgerEntry
+	21, // 35: leasekeeper.v1.LedgerTransferRequest.legs:type_name -> leasekeeper.v1.Leg
+	0,  // 36: leasekeeper.v1.Leg.merchant:type_name -> leasekeeper.v1.Merchant
+	3,  // 37: leasekeeper.v1.LedgerTransferResponse.receipts:type_name -> leasekeeper.v1.Receipt
+	0,  // 38: leasekeeper.v1.OpenAccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 39: leasekeeper.v1.AccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 40: leasekeeper.v1.LedgerHoldRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 41: leasekeeper.v1.CaptureRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	20, // 42: leasekeeper.v1.CaptureRequest.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
+	0,  // 43: leasekeeper.v1.VoidRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	43, // 44: leasekeeper.v1.TrialBalanceResponse.totals:type_name -> leasekeeper.v1.TrialBalanceResponse.TotalsEntry
+	36, // 45: leasekeeper.v1.TrialBalanceResponse.mark:type_name -> leasekeeper.v1.LedgerMark
+	35, // 46: leasekeeper.v1.LedgerFeedResponse.entries:type_name -> leasekeeper.v1.PostedEntry
+	36, // 47: leasekeeper.v1.LedgerFeedResponse.mark:type_name -> leasekeeper.v1.LedgerMark
+	0,  // 48: leasekeeper.v1.PostedEntry.merchant:type_name -> leasekeeper.v1.Merchant
+	19, // 49: leasekeeper.v1.PostedEntry.entry:type_name -> leasekeeper.v1.LedgerEntry
+	0,  // 50: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
+	42, // 51: leasekeeper.v1.TornTransfersResponse.transfers:type_name -> leasekeeper.v1.TornTransfer
+	0,  // 52: leasekeeper.v1.TornTransfer.merchant:type_name -> leasekeeper.v1.Merchant
+	2,  // 53: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
+	4,  // 54: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
+	7,  // 55: leasekeeper.v1.Ledger.Batch:input_type -> leasekeeper.v1.LedgerBatch
+	7,  // 56: leasekeeper.v1.Ledger.BatchStream:input_type -> leasekeeper.v1.LedgerBatch
+	12, // 57: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
+	14, // 58: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
+	16, // 59: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
+	17, // 60: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
+	20, // 61: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
+	26, // 62: leasekeeper.v1.Ledger.Hold:input_type -> leasekeeper.v1.LedgerHoldRequest
+	28, // 63: leasekeeper.v1.Ledger.Capture:input_type -> leasekeeper.v1.CaptureRequest
+	29, // 64: leasekeeper.v1.Ledger.Void:input_type -> leasekeeper.v1.VoidRequest
+	23, // 65: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
+	24, // 66: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
+	24, // 67: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
+	37, // 68: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
+	24, // 69: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
+	40, // 70: leasekeeper.v1.Ledger.TornTransfers:input_type -> leasekeeper.v1.TornTransfersRequest
+	31, // 71: leasekeeper.v1.Ledger.TrialBalance:input_type -> leasekeeper.v1.TrialBalanceRequest
+	33, // 72: leasekeeper.v1.Ledger.Feed:input_type -> leasekeeper.v1.LedgerFeedRequest
+	3,  // 73: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
+	5,  // 74: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
+	9,  // 75: leasekeeper.v1.Ledger.Batch:output_type -> leasekeeper.v1.LedgerAnswers
+	9,  // 76: leasekeeper.v1.Ledger.BatchStream:output_type -> leasekeeper.v1.LedgerAnswers
+	13, // 77: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
+	15, // 78: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
+	19, // 79: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
+	18, // 80: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
+	22, // 81: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
+	27, // 82: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
+	22, // 83: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
+	30, // 84: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
+	25, // 85: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
+	25, // 86: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
+	25, // 87: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
+	38, // 88: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
+	39, // 89: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
+	41, // 90: leasekeeper.v1.Ledger.TornTransfers:output_type -> leasekeeper.v1.TornTransfersResponse
+	32, // 91: leasekeeper.v1.Ledger.TrialBalance:output_type -> leasekeeper.v1.TrialBalanceResponse
+	34, // 92: leasekeeper.v1.Ledger.Feed:output_type -> leasekeeper.v1.LedgerFeedResponse
+	73, // [73:93] is the sub-list for method output_type
+	53, // [53:73] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_proto_init() }
@@ -2696,17 +3419,42 @@ func file_leasekeeper_v1_ledger_proto_init() {
 		(*PostAnswer_Receipt)(nil),
 		(*PostAnswer_Error)(nil),
 	}
-	file_leasekeeper_v1_ledger_proto_msgTypes[12].OneofWrappers = []any{}
-	file_leasekeeper_v1_ledger_proto_msgTypes[14].OneofWrappers = []any{}
-	file_leasekeeper_v1_ledger_proto_msgTypes[16].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_proto_msgTypes[8].OneofWrappers = []any{
+		(*BatchCall_Post)(nil),
+		(*BatchCall_Transfer)(nil),
+		(*BatchCall_OpenAccount)(nil),
+		(*BatchCall_Balance)(nil),
+		(*BatchCall_GetAccount)(nil),
+		(*BatchCall_PostAll)(nil),
+		(*BatchCall_Hold)(nil),
+		(*BatchCall_Capture)(nil),
+		(*BatchCall_Void)(nil),
+		(*BatchCall_Reconcile)(nil),
+	}
+	file_leasekeeper_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{
+		(*BatchAnswer_Post)(nil),
+		(*BatchAnswer_Transfer)(nil),
+		(*BatchAnswer_OpenAccount)(nil),
+		(*BatchAnswer_Balance)(nil),
+		(*BatchAnswer_GetAccount)(nil),
+		(*BatchAnswer_PostAll)(nil),
+		(*BatchAnswer_Hold)(nil),
+		(*BatchAnswer_Capture)(nil),
+		(*BatchAnswer_Void)(nil),
+		(*BatchAnswer_Reconcile)(nil),
+		(*BatchAnswer_Error)(nil),
+	}
+	file_leasekeeper_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_ledger_proto_rawDesc), len(file_leasekeeper_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   39,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,8 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Ledger_Post_FullMethodName          = "/leasekeeper.v1.Ledger/Post"
 	Ledger_PostAll_FullMethodName       = "/leasekeeper.v1.Ledger/PostAll"
+	Ledger_Batch_FullMethodName         = "/leasekeeper.v1.Ledger/Batch"
+	Ledger_BatchStream_FullMethodName   = "/leasekeeper.v1.Ledger/BatchStream"
 	Ledger_Balance_FullMethodName       = "/leasekeeper.v1.Ledger/Balance"
 	Ledger_List_FullMethodName          = "/leasekeeper.v1.Ledger/List"
 	Ledger_Lookup_FullMethodName        = "/leasekeeper.v1.Ledger/Lookup"
@@ -81,6 +83,14 @@ type LedgerClient interface {
 	// PostAll is Post for each posting in turn, at the cost of a few round trips.
 	// After an error any first part of them may have been posted, so repeat the call.
 	PostAll(ctx context.Context, in *PostAllRequest, opts ...grpc.CallOption) (*PostAllResponse, error)
+	// Batch makes many calls side by side, for any accounts. It is not atomic. Each call gets the answer or
+	// the error that it would get alone, and one whose range is down holds up no other. Posts to one
+	// account apply in their order, and the rest in any order. If Batch itself fails, that error is every call's.
+	Batch(ctx context.Context, in *LedgerBatch, opts ...grpc.CallOption) (*LedgerAnswers, error)
+	// BatchStream is Batch for each request, side by side. Answers come as they are ready, so tell them by their tags.
+	// It reads no further while 10,000 calls are unanswered. If it fails, repeat the unanswered calls, which
+	// may have happened. It is not served as JSON.
+	BatchStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LedgerBatch, LedgerAnswers], error)
 	// Balance returns the sum of a merchant's entries, which is 0 if there are none.
 	Balance(ctx context.Context, in *BalanceRequest, opts ...grpc.CallOption) (*BalanceResponse, error)
 	// List returns the latest entries, newest first.
@@ -146,6 +156,29 @@ func (c *ledgerClient) PostAll(ctx context.Context, in *PostAllRequest, opts ...
 	}
 	return out, nil
 }
+
+func (c *ledgerClient) Batch(ctx context.Context, in *LedgerBatch, opts ...grpc.CallOption) (*LedgerAnswers, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LedgerAnswers)
+	err := c.cc.Invoke(ctx, Ledger_Batch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) BatchStream(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[LedgerBatch, LedgerAnswers], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Ledger_ServiceDesc.Streams[0], Ledger_BatchStream_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[LedgerBatch, LedgerAnswers]{ClientStream: stream}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Ledger_BatchStreamClient = grpc.BidiStreamingClient[LedgerBatch, LedgerAnswers]
 
 func (c *ledgerClient) Balance(ctx context.Context, in *BalanceRequest, opts ...grpc.CallOption) (*BalanceResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
@@ -299,7 +332,7 @@ func (c *ledgerClient) TrialBalance(ctx context.Context, in *TrialBalanceRequest
 
 func (c *ledgerClient) Feed(ctx context.Context, in *LedgerFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LedgerFeedResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Ledger_ServiceDesc.Streams[0], Ledger_Feed_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Ledger_ServiceDesc.Streams[1], Ledger_Feed_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -358,6 +391,14 @@ type LedgerServer interface {
 	// PostAll is Post for each posting in turn, at the cost of a few round trips.
 	// After an error any first part of them may have been posted, so repeat the call.
 	PostAll(context.Context, *PostAllRequest) (*PostAllResponse, error)
+	// Batch makes many calls side by side, for any accounts. It is not atomic. Each call gets the answer or
+	// the error that it would get alone, and one whose range is down holds up no other. Posts to one
+	// account apply in their order, and the rest in any order. If Batch itself fails, that error is every call's.
+	Batch(context.Context, *LedgerBatch) (*LedgerAnswers, error)
+	// BatchStream is Batch for each request, side by side. Answers come as they are ready, so tell them by their tags.
+	// It reads no further while 10,000 calls are unanswered. If it fails, repeat the unanswered calls, which
+	// may have happened. It is not served as JSON.
+	BatchStream(grpc.BidiStreamingServer[LedgerBatch, LedgerAnswers]) error
 	// Balance returns the sum of a merchant's entries, which is 0 if there are none.
 	Balance(context.Context, *BalanceRequest) (*BalanceResponse, error)
 	// List returns the latest entries, newest first.
@@ -409,6 +450,12 @@ func (UnimplementedLedgerServer) Post(context.Context, *PostRequest) (*Receipt, 
 }
 func (UnimplementedLedgerServer) PostAll(context.Context, *PostAllRequest) (*PostAllResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PostAll not implemented")
+}
+func (UnimplementedLedgerServer) Batch(context.Context, *LedgerBatch) (*LedgerAnswers, error) {
+	return nil, status.Error(codes.Unimplemented, "method Batch not implemented")
+}
+func (UnimplementedLedgerServer) BatchStream(grpc.BidiStreamingServer[LedgerBatch, LedgerAnswers]) error {
+	return status.Error(codes.Unimplemented, "method BatchStream not implemented")
 }
 func (UnimplementedLedgerServer) Balance(context.Context, *BalanceRequest) (*BalanceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Balance not implemented")
@@ -514,6 +561,31 @@ func _Ledger_PostAll_Handler(srv interface{}, ctx context.Context, dec func(inte
 	}
 	return interceptor(ctx, in, info, handler)
 }
+
+func _Ledger_Batch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LedgerBatch)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Batch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Batch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Batch(ctx, req.(*LedgerBatch))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_BatchStream_Handler(srv interface{}, stream grpc.ServerStream) error {
+	return srv.(LedgerServer).BatchStream(&grpc.GenericServerStream[LedgerBatch, LedgerAnswers]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Ledger_BatchStreamServer = grpc.BidiStreamingServer[LedgerBatch, LedgerAnswers]
 
 func _Ledger_Balance_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(BalanceRequest)
@@ -812,6 +884,10 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Ledger_PostAll_Handler,
 		},
 		{
+			MethodName: "Batch",
+			Handler:    _Ledger_Batch_Handler,
+		},
+		{
 			MethodName: "Balance",
 			Handler:    _Ledger_Balance_Handler,
 		},
@@ -873,6 +949,12 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "BatchStream",
+			Handler:       _Ledger_BatchStream_Handler,
+			ServerStreams: true,
+			ClientStreams: true,
+		},
 		{
 			StreamName:    "Feed",
 			Handler:       _Ledger_Feed_Handler,

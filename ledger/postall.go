@@ -60,15 +60,19 @@ func (l *Ledger) PostAll(ctx context.Context, m Merchant, posts []Posting) ([]An
 			return nil, fmt.Errorf("post %d: %w", i, err)
 		}
 	}
-	postAll := l.postAllInBatches
-	if l.typed() {
-		postAll = l.submitAll
-	}
-	answers, mayHavePosted, err := postAll(ctx, m, posts)
+	answers, mayHavePosted, err := l.postAsFarAsPossible(ctx, m, posts)
 	if err != nil {
 		return nil, afterSomePosts(mayHavePosted, err)
 	}
 	return answers, nil
+}
+
+// postAsFarAsPossible takes posts that have been checked. After an error, those that have no answer yet have the zero Answer, or none.
+func (l *Ledger) postAsFarAsPossible(ctx context.Context, m Merchant, posts []Posting) (_ []Answer, mayHavePosted bool, _ error) {
+	if l.typed() {
+		return l.submitAll(ctx, m, posts)
+	}
+	return l.postAllInBatches(ctx, m, posts)
 }
 
 // afterSomePosts returns the error of a call of many posts that err has stopped.

@@ -32,6 +32,8 @@ const (
 	transferBuckets = 1 << 20
 	// accountsAtOnce bounds the pages of entries that are in memory.
 	accountsAtOnce = 64
+	// headsAtOnce is 27,000 small accounts a second across the continent.
+	headsAtOnce = 2048
 )
 
 // settledBy returns the name of the transfer for whose leg a post with the given ID stands in, or nothing.
@@ -49,7 +51,7 @@ func (l *Ledger) TornTransfers(ctx context.Context) ([]TornTransfer, error) {
 	if l.transactor == nil {
 		return nil, errNoTransactor
 	}
-	s := &tornSearch{l: l, sums: make([]uint64, transferBuckets), lastLeg: map[uint64]int64{}}
+	s := &tornSearch{l: l, sums: make([]uint64, transferBuckets), lastLeg: map[uint64]int64{}, settling: make(chan struct{}, headsAtOnce)}
 	if err := s.addUp(ctx); err != nil || slices.Max(s.sums) == 0 {
 		return nil, err
 	}
@@ -62,6 +64,8 @@ type tornSearch struct {
 	sums []uint64
 	// lastLeg has the number of the last leg that addUp saw in each account, by the hash of its Merchant.
 	lastLeg map[uint64]int64
+	// settling has a place for each read of a small account's head.
+	settling chan struct{}
 }
 
 // bucket also returns a weight, which keeps two torn transfers in one bucket from cancelling out.
@@ -117,32 +121,82 @@ func (s *tornSearch) name(ctx context.Context) ([]TornTransfer, error) {
 // eachLeg shows visit every leg, and every post that stands in for one, with its transfer's name. The visits do not overlap.
 func (s *tornSearch) eachLeg(ctx context.Context, visit func(m Merchant, name string, e storedEntry)) error {
 	var mu sync.Mutex
+	show := func(m Merchant, e storedEntry) {
+		if name := cmp.Or(e.Transfer, settledBy(e.ID)); name != "" {
+			mu.Lock()
+			defer mu.Unlock()
+			visit(m, name, e)
+		}
+	}
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(accountsAtOnce)
 	read := func(m Merchant) error {
-		// This read does not overtake, so it waits for legs that have committed and have yet to be applied.
-		if _, err := s.l.transactor.Do(ctx, client.Batch{Then: []client.Op{client.Get(m.keys().of(headKey))}}); err != nil {
+		if _, err := s.settledHead(ctx, m); err != nil {
 			return err
 		}
 		return s.l.history(m).entriesAfter(ctx, new(Bookmark), math.MaxInt64, func(e storedEntry) bool {
-			if name := cmp.Or(e.Transfer, settledBy(e.ID)); name != "" {
-				mu.Lock()
-				visit(m, name, e)
-				mu.Unlock()
-			}
+			show(m, e)
 			return true
 		})
 	}
-	for page := range s.l.merchantPages(ctx, "", client.Span{}) {
+	small := func(ctx context.Context, page *merchantPage, x *excerpt) { s.studySmall(ctx, page, x, show) }
+	for page := range s.l.merchantPages(ctx, "", client.Span{}, small) {
 		if page.err != nil {
 			return cmp.Or(reads.Wait(), page.err)
 		}
-		for _, m := range page.merchants {
-			reads.Go(func() error { return read(m) })
+		for i, m := range page.merchants {
+			if page.studied[i] == nil {
+				reads.Go(func() error { return read(m) })
+			}
 		}
 		for _, archive := range page.archives {
 			reads.Go(func() error { return s.l.eachMerchantInside(ctx, archive, read) })
 		}
 	}
 	return reads.Wait()
+}
+
+// settledHead returns the revision of m's head, or 0. This read does not overtake, so it waits
+// for legs that have committed and have yet to be applied.
+func (s *tornSearch) settledHead(ctx context.Context, m Merchant) (int64, error) {
+	result, err := s.l.transactor.Do(ctx, client.Batch{Then: []client.Op{client.Get(m.keys().of(headKey))}})
+	if err != nil || len(result.Ops[0].Kvs) == 0 {
+		return 0, err
+	}
+	return result.Ops[0].Kvs[0].ModRevision, nil
+}
+
+// studySmall shows each entry of those of a page's accounts of which the excerpt has them all.
+func (s *tornSearch) studySmall(ctx context.Context, page *merchantPage, x *excerpt, show func(Merchant, storedEntry)) {
+	settled := make([]int64, len(page.merchants))
+	var heads sync.WaitGroup
+	for _, i := range page.whole {
+		s.settling <- struct{}{}
+		heads.Go(func() {
+			settled[i], _ = s.settledHead(ctx, page.merchants[i]) // After an error the account is read by itself.
+			<-s.settling
+		})
+	}
+	heads.Wait()
+	var entries []storedEntry
+	for _, i := range page.whole {
+		m := page.merchants[i]
+		books := x.open(m)
+		if head, _ := x.Get([]byte(m.keys().of(headKey))); !head.Exists() || head.ModRevision != settled[i] {
+			continue
+		}
+		entries = entries[:0]
+		err := books.history(m).entriesAfter(ctx, new(Bookmark), math.MaxInt64, func(e storedEntry) bool {
+			entries = append(entries, e)
+			return true
+		})
+		if err != nil {
+			continue
+		}
+		page.studied[i] = new(Statement)
+		for _, e := range entries {
+			show(m, e)
+			*page.studied[i] = Statement{Entries: e.Seq, Balance: e.Balance}
+		}
+	}
 }

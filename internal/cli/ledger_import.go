@@ -24,8 +24,8 @@ const (
 	maxImportBytes = 256 << 20
 	// accountsAtOnce is how many accounts a command works on together.
 	accountsAtOnce = 32
-	// One call takes this much of an account's rows, which is two round trips at the node.
-	importCallRows, importCallBytes = 1200, 1 << 20
+	// A batch has this many rows or bytes of data, or else this many accounts. One account's rows then take two round trips.
+	importBatchRows, importBatchBytes, importBatchAccounts = 2000, 1 << 20, 500
 	// shownMistakes is how many of many errors are printed.
 	shownMistakes = 20
 )
@@ -64,7 +64,7 @@ A statement's legs are never posted. Repeat their transfers and captures first.`
 			return exitError{fmt.Errorf("%w\nNothing was posted", err), exitUsage}
 		}
 		return cluster.withLedger(func(books api.LedgerClient) error {
-			run := &importRun{books: books, accounts: file.Accounts, result: importResult{Refused: []refusedRow{}}}
+			run := &importRun{books: books, batches: newBatcher(books), accounts: file.Accounts, result: importResult{Refused: []refusedRow{}}}
 			status := func() string { return fmt.Sprintf("posted %d of %s", run.answered(), count(file.RowCount, "row")) }
 			result, err := meanwhile(cmd, status, func() (importResult, error) { return run.all(cmd.Context()) })
 			if err != nil {
@@ -118,6 +118,7 @@ func firstMistakes(all []error) error {
 // importRun posts one file.
 type importRun struct {
 	books    api.LedgerClient
+	batches  *batcher
 	accounts []*sheet.Account
 
 	mu     sync.Mutex
@@ -138,7 +139,7 @@ func (r *importRun) all(ctx context.Context) (importResult, error) {
 	if err != nil {
 		return importResult{}, fmt.Errorf("%w\nNothing was posted", err)
 	}
-	switch err := r.eachAccount(ctx, r.post); {
+	switch err := r.eachPart(ctx, r.post); {
 	case ledgerErrorName(err) != "":
 		return importResult{}, fmt.Errorf("%w\nSome rows may have been posted: put that right, and import the same file again", err)
 	case err != nil:
@@ -148,33 +149,40 @@ func (r *importRun) all(ctx context.Context) (importResult, error) {
 	return r.result, nil
 }
 
-func (r *importRun) eachAccount(ctx context.Context, work func(ctx context.Context, account int) error) error {
+// eachPart calls work for runs of accounts, several at a time. first is the position of a run's first account.
+func (r *importRun) eachPart(ctx context.Context, work func(ctx context.Context, first int, accounts []*sheet.Account) error) error {
+	// A few accounts with many rows each still go side by side.
+	size := min(len(r.accounts)/accountsAtOnce+1, importBatchAccounts)
 	calls, running := errgroup.WithContext(ctx)
-	calls.SetLimit(accountsAtOnce)
-	for i := 0; i < len(r.accounts) && running.Err() == nil; i++ {
-		calls.Go(func() error { return work(running, i) })
+	calls.SetLimit(min(accountsAtOnce, max(4, importBatchRows*2/size)))
+	for first := 0; first < len(r.accounts) && running.Err() == nil; first += size {
+		calls.Go(func() error { return work(running, first, r.accounts[first:min(first+size, len(r.accounts))]) })
 	}
 	return cmp.Or(calls.Wait(), ctx.Err())
 }
 
 func (r *importRun) checkAccounts(ctx context.Context) error {
 	mistakes := make([]error, len(r.accounts))
-	err := r.eachAccount(ctx, func(ctx context.Context, i int) error {
-		account := r.accounts[i]
-		m := ledgerapi.Merchant(account.Merchant)
-		state, err := r.books.GetAccount(ctx, &api.AccountRequest{Merchant: m})
-		if err == nil {
-			_, err = r.books.PostAll(ctx, &api.PostAllRequest{Merchant: m}) // This only tries the right to post.
+	err := r.eachPart(ctx, func(ctx context.Context, first int, accounts []*sheet.Account) error {
+		var calls []*api.BatchCall
+		for _, account := range accounts {
+			m := ledgerapi.Merchant(account.Merchant)
+			calls = append(calls,
+				&api.BatchCall{Call: &api.BatchCall_GetAccount{GetAccount: &api.AccountRequest{Merchant: m}}},
+				&api.BatchCall{Call: &api.BatchCall_PostAll{PostAll: &api.PostAllRequest{Merchant: m}}}) // This only tries the right to post.
 		}
-		switch {
-		case ledgerErrorName(err) != "":
-			mistakes[i] = fmt.Errorf("line %d: %w", account.FirstLine, err)
-		case err != nil:
-			return err
-		case state.Closed:
-			mistakes[i] = fmt.Errorf("line %d: %w: %s", account.FirstLine, namedError{ledger.ErrClosed, "closed"}, account.Merchant.Name())
-		default:
-			mistakes[i] = checkCurrency(account, state.Currency)
+		answers, failures := r.batches.call(ctx, calls)
+		for i, account := range accounts {
+			switch state, err := answers[2*i].GetGetAccount(), cmp.Or(failures[2*i], failures[2*i+1]); {
+			case ledgerErrorName(err) != "":
+				mistakes[first+i] = fmt.Errorf("line %d: %w", account.FirstLine, err)
+			case err != nil:
+				return err
+			case state.GetClosed():
+				mistakes[first+i] = fmt.Errorf("line %d: %w: %s", account.FirstLine, namedError{ledger.ErrClosed, "closed"}, account.Merchant.Name())
+			default:
+				mistakes[first+i] = checkCurrency(account, state.GetCurrency())
+			}
 		}
 		return nil
 	})
@@ -191,41 +199,53 @@ func checkCurrency(account *sheet.Account, currency string) error {
 	return nil
 }
 
-func (r *importRun) post(ctx context.Context, account int) error {
+// post sends one batch at a time, with at most one call for each account. So each account's rows stay in order.
+func (r *importRun) post(ctx context.Context, _ int, accounts []*sheet.Account) error {
 	var rows []sheet.Row
 	size := 0
-	for row := range r.accounts[account].Rows() {
-		if row.Kind != sheet.Post {
-			continue
-		}
-		if rows, size = append(rows, row), size+len(row.Data); len(rows) == importCallRows || size >= importCallBytes {
-			if err := r.postInOneCall(ctx, rows); err != nil {
-				return err
+	for _, account := range accounts {
+		for row := range account.Rows() {
+			if row.Kind != sheet.Post {
+				continue
 			}
-			rows, size = rows[:0], 0
+			if rows, size = append(rows, row), size+len(row.Data); len(rows) == importBatchRows || size >= importBatchBytes {
+				if err := r.postInOneBatch(ctx, rows); err != nil {
+					return err
+				}
+				rows, size = rows[:0], 0
+			}
 		}
 	}
-	if len(rows) == 0 {
-		return nil
-	}
-	return r.postInOneCall(ctx, rows)
+	return r.postInOneBatch(ctx, rows)
 }
 
-func (r *importRun) postInOneCall(ctx context.Context, rows []sheet.Row) error {
-	req := &api.PostAllRequest{Merchant: ledgerapi.Merchant(rows[0].Merchant)}
-	for _, row := range rows {
-		p := &api.Posting{Id: row.ID, Amount: row.Amount, Data: row.Data}
-		if !row.Time.IsZero() {
-			p.UnixMilli = new(row.Time.UnixMilli())
+func (r *importRun) postInOneBatch(ctx context.Context, rows []sheet.Row) error {
+	var calls []*api.BatchCall
+	var req *api.PostAllRequest
+	for i, row := range rows {
+		if i == 0 || row.Merchant != rows[i-1].Merchant {
+			req = &api.PostAllRequest{Merchant: ledgerapi.Merchant(row.Merchant)}
+			calls = append(calls, &api.BatchCall{Call: &api.BatchCall_PostAll{PostAll: req}})
 		}
-		req.Postings = append(req.Postings, p)
+		req.Postings = append(req.Postings, postingOf(row))
 	}
-	resp, err := r.books.PostAll(ctx, req)
-	if err != nil {
-		return fmt.Errorf("posting to %s from line %d: %w", rows[0].Merchant.Name(), rows[0].Line, err)
+	answers, failures := r.batches.call(ctx, calls)
+	for i, call := range calls {
+		if failures[i] != nil {
+			return fmt.Errorf("posting to %s from line %d: %w", rows[0].Merchant.Name(), rows[0].Line, failures[i])
+		}
+		r.note(rows, answers[i].GetPostAll().GetAnswers())
+		rows = rows[len(call.GetPostAll().Postings):]
 	}
-	r.note(rows, resp.Answers)
 	return nil
+}
+
+func postingOf(row sheet.Row) *api.Posting {
+	p := &api.Posting{Id: row.ID, Amount: row.Amount, Data: row.Data}
+	if !row.Time.IsZero() {
+		p.UnixMilli = new(row.Time.UnixMilli())
+	}
+	return p
 }
 
 func (r *importRun) note(rows []sheet.Row, answers []*api.PostAnswer) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/ledgerapi"
@@ -54,6 +55,15 @@ type readOnlyLedger struct{ *ledgerapi.Service }
 
 func (readOnlyLedger) PostAll(ctx context.Context, _ *api.PostAllRequest) (*api.PostAllResponse, error) {
 	return nil, ledgerapi.Denied(ctx, errors.New("no right"))
+}
+
+func (l readOnlyLedger) Batch(ctx context.Context, req *api.LedgerBatch) (*api.LedgerAnswers, error) {
+	return l.Service.Batch(ledgerapi.WithCallCheck(ctx, func(method string, _ proto.Message) error {
+		if method == api.Ledger_PostAll_FullMethodName {
+			return errors.New("no right")
+		}
+		return nil
+	}), req)
 }
 
 func TestAnImportChecksItsRightsFirst(t *testing.T) {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,15 +37,19 @@ With --all and no --prefix, it then names each transfer that has lost a leg.`,
 		Args: arguments(0, 1),
 	}
 	all := cmd.Flags().Bool("all", false, "check every account")
+	after := cmd.Flags().String("after", "", "with --all, go on just after this `ACCOUNT`, which an earlier run has reached")
 	prefix := addAccountPrefixFlag(cmd)
 	cluster := addLedgerFlags(cmd)
 	cluster.timeout, cmd.Flag("timeout").DefValue = reconcileTimeout, reconcileTimeout.String()
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if *all == (len(args) == 1) || !*all && prefix() != "" {
-			return usagef(cmd, "give either one account, or --all with an optional --prefix")
+		if *all == (len(args) == 1) || !*all && prefix()+*after != "" {
+			return usagef(cmd, "give either one account, or --all with an optional --prefix or --after")
+		}
+		if _, err := ledger.ParseMerchant(*after); *after != "" && err != nil {
+			return usagef(cmd, "%w", err)
 		}
 		return cluster.withLedger(func(books api.LedgerClient) error {
-			run := &reconcileRun{books: books, result: reconcileResult{Damaged: []damagedAccount{}}}
+			run := &reconcileRun{books: books, through: *after, result: reconcileResult{Damaged: []damagedAccount{}}}
 			work := func() error {
 				if err := run.all(cmd.Context(), prefix()); err != nil || prefix() != "" || len(run.result.Damaged) > 0 {
 					return err
@@ -119,12 +122,18 @@ type reconcileRun struct {
 
 	mu     sync.Mutex
 	result reconcileResult
+	// through is the name of an account up to which all have been found to add up, or empty.
+	through string
 }
 
 func (r *reconcileRun) status() string {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return "checked " + count(r.result.Accounts+int64(len(r.result.Damaged)), "account")
+	checked := "checked " + count(r.result.Accounts+int64(len(r.result.Damaged)), "account")
+	if r.through != "" {
+		return fmt.Sprintf("%s, and those up to %s add up", checked, blob(r.through))
+	}
+	return checked
 }
 
 // named checks an account that may be mistyped. That is asked last, since a damaged account can seem not to exist.
@@ -137,21 +146,41 @@ func (r *reconcileRun) named(cmd *cobra.Command, m ledger.Merchant) error {
 	return err
 }
 
+// all has the node check the small accounts as it lists them. A node of release 0.4 lists every account instead.
 func (r *reconcileRun) all(ctx context.Context, prefix string) error {
-	checks, ctx := errgroup.WithContext(ctx)
-	checks.SetLimit(accountsAtOnce)
-	for req := (&api.ListAccountsRequest{Prefix: prefix, Limit: ledger.MaxList}); ; {
+	for req := (&api.ListAccountsRequest{Prefix: prefix, Limit: ledger.MaxList, SkipSound: true, After: []byte(r.through)}); ; {
 		page, err := r.books.ListAccounts(ctx, req)
-		if err == nil && prefix != "" && len(req.After)+len(page.Merchants) == 0 {
+		if err != nil {
+			return r.stopped(err)
+		} else if prefix != "" && len(req.After)+len(page.Merchants) == 0 && page.SoundAccounts == 0 {
 			return namedError{fmt.Errorf("no account starts with %.100q, so nothing was checked", prefix), "no-account"}
 		}
-		for _, m := range page.GetMerchants() {
-			checks.Go(func() error { return r.check(ctx, m) })
+		checks, checking := errgroup.WithContext(ctx)
+		checks.SetLimit(accountsAtOnce)
+		for _, m := range page.Merchants {
+			checks.Go(func() error { return r.check(checking, m) })
 		}
-		if req.After = page.GetNext(); len(req.After) == 0 {
-			return cmp.Or(checks.Wait(), err)
+		if err := checks.Wait(); err != nil {
+			return r.stopped(err)
+		}
+		r.mu.Lock()
+		r.result.Accounts, r.result.Entries = r.result.Accounts+page.SoundAccounts, r.result.Entries+page.SoundEntries
+		if req.After = page.Next; len(r.result.Damaged) == 0 {
+			r.through = string(page.Next)
+		}
+		r.mu.Unlock()
+		if len(page.Next) == 0 {
+			return nil
 		}
 	}
+}
+
+// stopped says how to go on after err.
+func (r *reconcileRun) stopped(err error) error {
+	if r.through == "" {
+		return err
+	}
+	return fmt.Errorf("%w\nThe accounts up to %s add up: give that as --after to go on from there", err, blob(r.through))
 }
 
 func (r *reconcileRun) check(ctx context.Context, m *api.Merchant) error {

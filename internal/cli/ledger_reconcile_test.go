@@ -16,6 +16,16 @@ func TestReconcileDoesNotPassWithoutCheckingAnything(t *testing.T) {
 	)
 }
 
+func TestReconcileGoesOnAfterAnAccount(t *testing.T) {
+	serveLedger(t)
+	outputOf(t, "ledger open west/2 --currency EUR", "ledger post west/2 --id a --amount 5")
+	runSteps(t,
+		step{args: "ledger reconcile --all", out: "accounts that add up: 2, entries: 1\n"},
+		step{args: "ledger reconcile --all --after east/1", out: "accounts that add up: 1, entries: 1\n"},
+		step{args: "ledger reconcile --all --after east", code: exitUsage, err: "is not an account"},
+	)
+}
+
 func TestReconcileNamesTheTransfersThatARecoveryHasTorn(t *testing.T) {
 	const transfer = "ledger transfer --id pay --leg east/1=-5 --leg west/2=5"
 	r := serveLedger(t)

@@ -39,13 +39,16 @@ func (s *Service) ListAccounts(ctx context.Context, req *api.ListAccountsRequest
 		if req.Limit < 1 || req.Limit > ledger.MaxList {
 			return nil, fmt.Errorf("%w: a page has 1 to %d accounts, not %d", ledger.ErrInvalid, ledger.MaxList, req.Limit)
 		}
-		merchants := s.books.Merchants(ctx, req.Prefix)
+		merchants, after := s.books.Merchants(ctx, req.Prefix), ledger.Merchant{}
 		if len(req.After) > 0 {
-			after, err := ledger.ParseMerchant(string(req.After))
-			if err != nil {
+			var err error
+			if after, err = ledger.ParseMerchant(string(req.After)); err != nil {
 				return nil, err
 			}
 			merchants = s.books.MerchantsAfter(ctx, req.Prefix, after)
+		}
+		if req.SkipSound {
+			return s.unsoundAccounts(ctx, req, after)
 		}
 		resp, size := new(api.ListAccountsResponse), 0
 		for m, err := range merchants {

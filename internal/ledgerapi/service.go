@@ -15,6 +15,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/gateway/router"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/ledger"
 )
@@ -33,7 +34,12 @@ type Service struct {
 	// Version is that of the service's node, and is set before the first call. It is nil if the store has no Holder.
 	Version *version.Gate
 	// Short, if it is set before the first call, reports whether the node is short of CPU.
-	Short               func() bool
+	Short func() bool
+	// Arrive, if it is set before the first call, counts the memory of the batches on streams.
+	Arrive Arrive
+	// Routes, if it is set before the first call, tells where ranges start.
+	Routes              *router.Router
+	answered            recentRanges
 	follow              client.FollowFunc
 	turns               *turns
 	transfers, captures copies
@@ -74,6 +80,14 @@ func (o ownStore) LedgerSupport() api.LedgerSupport {
 	return o.support
 }
 
+// RangeStarts is the client's method, by the node's own routes.
+func (o ownStore) RangeStarts(span client.Span, limit int) []string {
+	if o.service.Routes == nil {
+		return nil
+	}
+	return o.service.Routes.RangeStarts(span.Start, span.End, limit)
+}
+
 // serve is run for a call about one merchant.
 func serve[Response any](ctx context.Context, s *Service, of *api.Merchant, call func(ledger.Merchant) (*Response, error)) (*Response, error) {
 	return run(ctx, s, func() (*Response, error) {
@@ -87,6 +101,9 @@ func serve[Response any](ctx context.Context, s *Service, of *api.Merchant, call
 
 // run runs a call that is meant for this cluster, and names its error.
 func run[Response any](ctx context.Context, s *Service, call func() (*Response, error)) (*Response, error) {
+	if ctx.Value(inBatchKey{}) != nil {
+		return call()
+	}
 	if err := rpc.CheckCluster(ctx, s.cluster); err != nil {
 		// Its own status has the code of a decline.
 		return nil, named(ctx, fmt.Errorf("%w: %w", client.ErrUnavailable, err))
@@ -142,6 +159,9 @@ func (s *Service) List(ctx context.Context, req *api.ListRequest) (*api.ListResp
 		entries, err := s.books.ListWithin(ctx, m, int(req.Limit), pageBytes)
 		resp := new(api.ListResponse)
 		for _, e := range entries {
+			if req.WithoutData {
+				e.Data = nil
+			}
 			resp.Entries = append(resp.Entries, entry(e))
 			resp.Truncated = len(entries) < int(req.Limit) && e.Seq > 1
 		}

@@ -3,9 +3,11 @@ package ledgerapi
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/ledger"
 )
 
 // maxSurveys bounds the calls that read every account at once, since one of nine million accounts needs 200 MB.
@@ -13,12 +15,40 @@ const maxSurveys = 2
 
 // survey is run for such a call.
 func survey[Response any](ctx context.Context, s *Service, call func() (*Response, error)) (*Response, error) {
-	return run(ctx, s, func() (*Response, error) {
-		defer s.surveys.Add(-1)
-		if s.surveys.Add(1) > maxSurveys {
-			return nil, fmt.Errorf("%w: the node is already taking %d trial balances or searches for torn transfers", client.ErrOverloaded, maxSurveys)
+	return run(ctx, s, func() (*Response, error) { return asSurvey(s, call) })
+}
+
+func asSurvey[Response any](s *Service, call func() (*Response, error)) (*Response, error) {
+	defer s.surveys.Add(-1)
+	if s.surveys.Add(1) > maxSurveys {
+		return nil, fmt.Errorf("%w: the node is already making %d calls that read every account", client.ErrOverloaded, maxSurveys)
+	}
+	return call()
+}
+
+// surveyPage is how long a page of ledger.Survey goes on. Its end wastes what has been read ahead.
+const surveyPage = 4 * time.Second
+
+// unsoundAccounts is one page of ledger.Survey.
+func (s *Service) unsoundAccounts(ctx context.Context, req *api.ListAccountsRequest, after ledger.Merchant) (*api.ListAccountsResponse, error) {
+	return asSurvey(s, func() (*api.ListAccountsResponse, error) {
+		resp, size, began := new(api.ListAccountsResponse), 0, time.Now()
+		for found, err := range s.books.Survey(ctx, req.Prefix, after) {
+			switch {
+			case err != nil && len(resp.Merchants) == 0 && resp.SoundAccounts == 0:
+				return nil, err
+			case err != nil: // The next page meets it again.
+			case found.Sound:
+				after, resp.SoundAccounts, resp.SoundEntries = found.Merchant, resp.SoundAccounts+1, resp.SoundEntries+found.Entries
+			default:
+				after, resp.Merchants, size = found.Merchant, append(resp.Merchants, Merchant(found.Merchant)), size+len(found.Merchant.Region)
+			}
+			if err != nil || len(resp.Merchants) == int(req.Limit) || size >= pageBytes || time.Since(began) > surveyPage {
+				resp.Next = []byte(after.Name())
+				break
+			}
 		}
-		return call()
+		return resp, nil
 	})
 }
 

@@ -2,13 +2,9 @@ package ledgerapi
 
 import (
 	"context"
-	"errors"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/ledger"
 )
 
@@ -63,20 +59,6 @@ func (s *Service) inTurn(ctx context.Context, t ledger.Transfer, pay func() ([]l
 		return err
 	})
 	return transferred(receipts, err)
-}
-
-// reach returns once the range of each of t's accounts has answered. Any other error is left for the transfer to find.
-func (s *Service) reach(ctx context.Context, t ledger.Transfer) error {
-	var reads errgroup.Group
-	for _, leg := range t.Legs[:min(len(t.Legs), ledger.MaxLegs)] {
-		reads.Go(func() error {
-			if _, err := s.books.Balance(ctx, leg.Merchant); errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded) {
-				return err
-			}
-			return nil
-		})
-	}
-	return reads.Wait()
 }
 
 func transferOf(req *api.LedgerTransferRequest) (ledger.Transfer, error) {

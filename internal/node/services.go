@@ -102,7 +102,7 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	})
 	feeds := m.serveFeeds(s)
 	books := m.registerPublic(s.Clients, m.id, forUsers, feeds, &m.etcdWrites, operators, namedProbe{m.probe, m.id.Cluster, m.addresses})
-	books.Version, books.Short = m.version, forUsers.Admission().Short
+	books.Version, books.Short, books.Arrive, books.Routes = m.version, forUsers.Admission().Short, forUsers.Arrive, m.router
 	m.web.ServeLedger(ledgerapi.JSON(books, forUsers.Arrive, m.guard.Intercept))
 	s.Sessions = func(ctx context.Context, conn *framed.Conn) {
 		kvframes.Serve(m.withCaller(ctx, conn), conn, forUsers, m.inbox, &m.driver)

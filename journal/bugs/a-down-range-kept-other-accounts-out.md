@@ -20,6 +20,7 @@ This has a price. After a pause under a storm of copies, at 230 or 250 transfers
 | **Read each account first, with no turn** | Chosen. A read that is never answered holds nothing and has written nothing |
 
 Only the last was built. The reads cost CPU and a round trip, so they begin when a caller leaves a transfer on a node that is short of CPU, and end after 1,000 answers in a row.
+At first each copy of a transfer made its own reads. After a pause under a storm of copies, service then took 23 and 35 s to return, against 12 and 10 s. So one answer now speaks for its range for up to 250 ms, and it took 5 and 20 s. The machine was busy.
 Calls other than transfers and captures now take no turns, since admission can refuse any of their requests.
 
 **What is left.** A range that fails between the read and the transfer keeps that turn until the caller leaves. So does a debit that waits at its floor behind such a transfer.

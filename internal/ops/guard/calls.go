@@ -58,12 +58,12 @@ func (g *Guard) Intercept(ctx context.Context, req any, info *grpc.UnaryServerIn
 	case auth.Open, auth.UsesKeys, auth.SendsRequests:
 		return next(ctx, req)
 	case auth.ReadsLedger, auth.WritesLedger:
-		if err := g.refused(who, actionOf(info.FullMethod), cmp.Or(g.checkRevoked(who), who.MayUseAccounts(class, message))); err != nil {
+		if err := g.checkAccounts(who, info.FullMethod, message); err != nil {
 			return nil, ledgerapi.Denied(ctx, err)
 		}
-		checked := *who
-		checked.InLedger = true
-		return next(auth.WithCaller(ctx, &checked), req)
+		return next(inLedger(ctx), req)
+	case auth.BatchesLedger:
+		return next(g.forBatches(ctx), req)
 	default:
 		err = g.operate(ctx, info.FullMethod, describe(class, message), func() error {
 			resp, err = next(ctx, req)
@@ -80,6 +80,8 @@ func (g *Guard) InterceptStream(srv any, stream grpc.ServerStream, info *grpc.St
 		return next(srv, stream)
 	case auth.ReadsLedger, auth.WritesLedger:
 		return next(srv, &ledgerStream{stream, g, info.FullMethod, stream.Context()})
+	case auth.BatchesLedger:
+		return next(srv, batchStream{stream, g.forBatches(stream.Context())})
 	default:
 		return g.operate(stream.Context(), info.FullMethod, "", func() error { return next(srv, stream) })
 	}

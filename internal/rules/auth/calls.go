@@ -22,6 +22,8 @@ const (
 	// ReadsLedger and WritesLedger calls must pass MayUseAccounts.
 	ReadsLedger
 	WritesLedger
+	// BatchesLedger calls carry many of those, and each must pass by itself.
+	BatchesLedger
 	// The others need an admin. Query calls change nothing and return no user's value.
 	Query
 	// Command calls are each something that an operator has asked for.
@@ -37,8 +39,9 @@ var calls = tabulate(map[string]map[Class][]string{
 	"leasekeeper.v1.KV":   {SendsRequests: {"Do", "Stream", "Locate"}},
 	"leasekeeper.v1.Feed": {UsesKeys: {"Follow", "Pull"}},
 	"leasekeeper.v1.Ledger": {
-		ReadsLedger:  {"Balance", "List", "Lookup", "Statement", "GetAccount", "ListAccounts", "Reconcile", "Feed", "TrialBalance", "TornTransfers"},
-		WritesLedger: {"Post", "PostAll", "OpenAccount", "CloseAccount", "Transfer", "Hold", "Capture", "Void"},
+		ReadsLedger:   {"Balance", "List", "Lookup", "Statement", "GetAccount", "ListAccounts", "Reconcile", "Feed", "TrialBalance", "TornTransfers"},
+		BatchesLedger: {"Batch", "BatchStream"},
+		WritesLedger:  {"Post", "PostAll", "OpenAccount", "CloseAccount", "Transfer", "Hold", "Capture", "Void"},
 	},
 	"leasekeeper.v1.Admin": {
 		Query:   {"Status", "Ranges", "Explain", "Remaining", "SafeToStop", "ListPlacement", "PlacementProgress"},
@@ -102,7 +105,7 @@ func (c *Caller) MayCall(class Class) error {
 			return fmt.Errorf("%w: it may use only the ledger", c.lacks(Read, "any key"))
 		}
 		return c.Has(Client)
-	case Open, ReadsLedger, WritesLedger:
+	case Open, ReadsLedger, WritesLedger, BatchesLedger:
 		return c.Has(Client)
 	default:
 		return c.Has(Admin)

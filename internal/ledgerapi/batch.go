@@ -1,0 +1,209 @@
+package ledgerapi
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/fanout"
+	"tallybrook.example/leasekeeper/internal/gateway/router"
+	"tallybrook.example/leasekeeper/ledger"
+)
+
+const (
+	// maxBatchEntries and maxFailureBytes keep a response under the 4 MiB that gRPC's clients accept by default:
+	// 50,000 receipts of up to 24 bytes, and 10,000 errors.
+	maxBatchEntries, maxFailureBytes = 50_000, 256
+	// longestMargin is the most of a caller's time that is kept for sending it the answers.
+	longestMargin = time.Second
+)
+
+// CallCheck says why a batch's caller may not make one of its calls, given the full name of that call's method, or returns nil.
+type CallCheck func(method string, req proto.Message) error
+
+type checkKey struct{}
+
+// WithCallCheck returns the context for a batch, or for a stream of them.
+func WithCallCheck(ctx context.Context, check CallCheck) context.Context {
+	return context.WithValue(ctx, checkKey{}, check)
+}
+
+// inBatchKey marks the context of a batch's calls. Their cluster has been checked, and their errors go in their answers.
+type inBatchKey struct{}
+
+// Batch makes each call by the method that would take it alone.
+func (s *Service) Batch(ctx context.Context, req *api.LedgerBatch) (*api.LedgerAnswers, error) {
+	return run(ctx, s, func() (*api.LedgerAnswers, error) {
+		resp := &api.LedgerAnswers{Answers: make([]*api.BatchAnswer, len(req.Calls))}
+		if err := checkBatch(req); err != nil {
+			return nil, err
+		}
+		timeout := router.DefaultTimeout
+		if deadline, set := ctx.Deadline(); set {
+			// A call that waited as long as the caller would take all the other answers with it.
+			left := time.Until(deadline)
+			timeout = left - min(left/4, longestMargin)
+		}
+		s.runBatch(ctx, req, timeout, func(i int, answer *api.BatchAnswer) { resp.Answers[i] = answer })
+		return resp, nil
+	})
+}
+
+func checkBatch(req *api.LedgerBatch) error {
+	if len(req.Calls) > ledger.MaxBatch {
+		return fmt.Errorf("%w: a batch has at most %d calls, not %d", ledger.ErrInvalid, ledger.MaxBatch, len(req.Calls))
+	}
+	entries := 0
+	for _, call := range req.Calls {
+		entries += entriesOf(call)
+	}
+	if entries > maxBatchEntries {
+		return fmt.Errorf("%w: a batch has at most %d postings and legs, not %d", ledger.ErrInvalid, maxBatchEntries, entries)
+	}
+	return nil
+}
+
+func entriesOf(call *api.BatchCall) int {
+	return max(1, len(call.GetPostAll().GetPostings())+len(call.GetTransfer().GetLegs())+len(call.GetCapture().GetTransfer().GetLegs()))
+}
+
+// batchRun is one batch that has passed checkBatch.
+type batchRun struct {
+	*Service
+	calls []*api.BatchCall
+	// check is nil on a node that has no guard.
+	check CallCheck
+	// deliver is called once for each call, from any goroutine.
+	deliver func(i int, answer *api.BatchAnswer)
+}
+
+// runBatch returns once it has delivered every answer. The calls have the given time, or less if the batch asks for that.
+func (s *Service) runBatch(ctx context.Context, req *api.LedgerBatch, timeout time.Duration, deliver func(int, *api.BatchAnswer)) {
+	if req.TimeoutMillis > 0 {
+		timeout = min(timeout, time.Duration(req.TimeoutMillis)*time.Millisecond)
+	}
+	check, _ := ctx.Value(checkKey{}).(CallCheck)
+	b := &batchRun{Service: s, calls: req.Calls, check: check, deliver: deliver}
+	ctx, cancel := context.WithTimeout(context.WithValue(ctx, inBatchKey{}, true), timeout)
+	defer cancel()
+	groups := fanout.Groups(req.Calls, func(call *api.BatchCall) (ledger.Merchant, bool) {
+		m := call.GetPost().GetMerchant()
+		return ledger.Merchant{Region: m.GetRegion(), Number: m.GetNumber()}, m != nil
+	})
+	fanout.Each(ctx, len(groups), func(g int) {
+		if i := groups[g][0]; len(groups[g]) == 1 {
+			answer := new(api.BatchAnswer)
+			b.answer(i, answer, b.one(ctx, b.calls[i], answer))
+		} else {
+			b.posts(ctx, groups[g])
+		}
+	})
+}
+
+func (b *batchRun) answer(i int, answer *api.BatchAnswer, err error) {
+	if answer.Tag = b.calls[i].GetTag(); err != nil {
+		answer.Answer = failureOf(err)
+	}
+	b.deliver(i, answer)
+}
+
+func failureOf(err error) *api.BatchAnswer_Error {
+	text := err.Error()
+	text = strings.ToValidUTF8(text[:min(len(text), maxFailureBytes)], "")
+	return &api.BatchAnswer_Error{Error: &api.CallError{Name: kindOf(err).name, Message: text}}
+}
+
+func (b *batchRun) allowed(method string, req proto.Message) error {
+	if b.check == nil {
+		return nil
+	}
+	if err := b.check(method, req); err != nil {
+		return denial{err}
+	}
+	return nil
+}
+
+// checked makes one call, if the caller may.
+func checked[Request proto.Message, Response any](
+	ctx context.Context, b *batchRun, method string, call func(context.Context, Request) (*Response, error), req Request,
+) (*Response, error) {
+	if err := b.allowed(method, req); err != nil {
+		return nil, err
+	}
+	return call(ctx, req)
+}
+
+func (b *batchRun) one(ctx context.Context, call *api.BatchCall, into *api.BatchAnswer) (err error) {
+	switch {
+	case call.GetBalance() != nil:
+		a := new(api.BatchAnswer_Balance)
+		a.Balance, err = checked(ctx, b, api.Ledger_Balance_FullMethodName, b.Balance, call.GetBalance())
+		into.Answer = a
+	case call.GetPost() != nil:
+		a := new(api.BatchAnswer_Post)
+		a.Post, err = checked(ctx, b, api.Ledger_Post_FullMethodName, b.Post, call.GetPost())
+		into.Answer = a
+	case call.GetTransfer() != nil:
+		a := new(api.BatchAnswer_Transfer)
+		a.Transfer, err = checked(ctx, b, api.Ledger_Transfer_FullMethodName, b.Transfer, call.GetTransfer())
+		into.Answer = a
+	case call.GetOpenAccount() != nil:
+		a := new(api.BatchAnswer_OpenAccount)
+		a.OpenAccount, err = checked(ctx, b, api.Ledger_OpenAccount_FullMethodName, b.OpenAccount, call.GetOpenAccount())
+		into.Answer = a
+	case call.GetGetAccount() != nil:
+		a := new(api.BatchAnswer_GetAccount)
+		a.GetAccount, err = checked(ctx, b, api.Ledger_GetAccount_FullMethodName, b.GetAccount, call.GetGetAccount())
+		into.Answer = a
+	case call.GetPostAll() != nil:
+		a := new(api.BatchAnswer_PostAll)
+		a.PostAll, err = checked(ctx, b, api.Ledger_PostAll_FullMethodName, b.PostAll, call.GetPostAll())
+		into.Answer = a
+	case call.GetHold() != nil:
+		a := new(api.BatchAnswer_Hold)
+		a.Hold, err = checked(ctx, b, api.Ledger_Hold_FullMethodName, b.Hold, call.GetHold())
+		into.Answer = a
+	case call.GetCapture() != nil:
+		a := new(api.BatchAnswer_Capture)
+		a.Capture, err = checked(ctx, b, api.Ledger_Capture_FullMethodName, b.Capture, call.GetCapture())
+		into.Answer = a
+	case call.GetVoid() != nil:
+		a := new(api.BatchAnswer_Void)
+		a.Void, err = checked(ctx, b, api.Ledger_Void_FullMethodName, b.Void, call.GetVoid())
+		into.Answer = a
+	case call.GetReconcile() != nil:
+		a := new(api.BatchAnswer_Reconcile)
+		a.Reconcile, err = checked(ctx, b, api.Ledger_Reconcile_FullMethodName, b.Reconcile, call.GetReconcile())
+		into.Answer = a
+	default:
+		err = fmt.Errorf("%w: the call is empty, or of a kind that this release does not know", ledger.ErrInvalid)
+	}
+	return err
+}
+
+// posts makes the calls at the given positions, which are posts to one account.
+func (b *batchRun) posts(ctx context.Context, positions []int) {
+	sent, posts := make([]int, 0, len(positions)), make([]ledger.MerchantPosting, 0, len(positions))
+	for _, i := range positions {
+		req := b.calls[i].GetPost()
+		var p ledger.MerchantPosting
+		err := b.allowed(api.Ledger_Post_FullMethodName, req)
+		if err == nil {
+			p.Merchant, err = merchantOf(req.Merchant)
+			p.Posting = posting(req.Posting)
+		}
+		if err != nil {
+			b.answer(i, new(api.BatchAnswer), err)
+		} else {
+			sent, posts = append(sent, i), append(posts, p)
+		}
+	}
+	outcomes, _ := b.books.PostEach(ctx, posts) // It has passed checkBatch.
+	for n, outcome := range outcomes {
+		b.answer(sent[n], &api.BatchAnswer{Answer: &api.BatchAnswer_Post{Post: receipt(outcome.Value)}}, outcome.Err)
+	}
+}
