@@ -83,6 +83,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [refills](refills.md) | Refilling a damaged replica, checking each copy, and salvaging when all five are damaged |
 | [split-owners](split-owners.md) | Keeping both halves of a split through crashes, snapshots and removals |
 | [bad-blocks](bad-blocks.md) | Keeping Pebble working around a bad block, without giving up good data |
+| [encryption](encryption.md) | Encrypting files that are written in place, and rotating keys under load |
 | [scrub](scrub.md) | Looking for damage in cold data, and keeping the scrub's place |
 | [surplus-space](surplus-space.md) | Finding the space of deleted and replaced values, which Pebble misjudges |
 | [stopping-before-an-old-entry](stopping-before-an-old-entry.md) | A damaged replica stops before an entry of 0.1, and borrows what it cannot read |

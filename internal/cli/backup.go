@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/ops/backup"
+	"tallybrook.example/leasekeeper/internal/storage/crypt"
 )
 
 // leastNodeRate keeps each of a node's exports from falling silent for a whole --timeout.
@@ -55,7 +55,8 @@ the same URL and each with its own --shard. The result is one backup.
 	nodeRate := byteRate{32 << 20}
 	cmd.Flags().Var(&nodeRate, "node-rate", "the most to read from each node in a second")
 	partial := cmd.Flags().Bool("partial", false, "leave out the ranges that are still down after --max-wait")
-	explicit(cmd.Flags(), "partial")
+	unencrypted := cmd.Flags().Bool("unencrypted", false, "back an encrypted cluster up with no key")
+	explicit(cmd.Flags(), "partial", "unencrypted")
 	continuous := addFollowFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := continuous.check(cmd, args); err != nil {
@@ -70,8 +71,12 @@ the same URL and each with its own --shard. The result is one backup.
 		}
 		opts.NodeBytesPerSecond, opts.Partial = int64(nodeRate.byteSize), *partial
 		// A wrong address or certificate is not worth --max-wait.
-		if err := flags.withAdmin(cmd.Context(), func(api.AdminClient) error { return nil }); err != nil {
+		encrypted, err := isEncrypted(cmd.Context(), flags.cluster)
+		if err != nil {
 			return err
+		}
+		if encrypted && len(opts.Keys) == 0 && !*unencrypted && !continuous.forget {
+			return usagef(cmd, "the cluster is encrypted, so give the backup a key with --key-file or --key-command, or say --unencrypted")
 		}
 		defer windDownOnHangUp(cmd)()
 		switch {
@@ -142,6 +147,7 @@ type copyFlags struct {
 	rate     byteRate
 	maxWait  time.Duration
 	shard    shardFlag
+	keys     []crypt.Source
 }
 
 func addCopyFlags(cmd *cobra.Command, parallel int, parallelUsage string) *copyFlags {
@@ -149,6 +155,7 @@ func addCopyFlags(cmd *cobra.Command, parallel int, parallelUsage string) *copyF
 	cmd.Flags().IntVar(&f.parallel, "parallel", parallel, parallelUsage)
 	cmd.Flags().Var(&f.rate, "rate", "the most to copy in a second, such as 50MB (default no limit)")
 	cmd.Flags().DurationVar(&f.maxWait, "max-wait", 2*time.Minute, "how long to wait for a range that no node can serve, or for a backup's storage")
+	addKeyFlags(cmd, &f.keys, "the backup")
 	return f
 }
 
@@ -167,10 +174,14 @@ func (f *copyFlags) options(cmd *cobra.Command) (backup.Options, error) {
 	if f.shard.Index < 0 || f.shard.Index >= max(f.shard.Count, 1) || f.shard.Count > backup.MaxShards {
 		return backup.Options{}, usagef(cmd, "--shard I/N needs an I from 0 to N-1, and an N of at most %d", backup.MaxShards)
 	}
+	keys, err := crypt.ReadKeys(cmd.Context(), f.keys)
+	if err != nil {
+		return backup.Options{}, err
+	}
 	security, err := certs.AdminDialing(f.certs)
 	return backup.Options{
 		Addrs: f.addrs.list, Security: security, Timeout: f.timeout, Patience: f.maxWait, Parallel: f.parallel, BytesPerSecond: int64(f.rate.byteSize),
-		Shard: backup.Shard(f.shard),
+		Shard: backup.Shard(f.shard), Keys: keys,
 	}, err
 }
 

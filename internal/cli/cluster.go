@@ -115,6 +115,11 @@ func (c *cluster) checkAllIn(ctx context.Context, reached string) error {
 // withAdmin calls use with a node's admin service. The errors of its unary calls
 // are ready to show.
 func (c *cluster) withAdmin(ctx context.Context, use func(api.AdminClient) error) error {
+	return c.withNode(ctx, func(conn grpc.ClientConnInterface) error { return use(api.NewAdminClient(conn)) })
+}
+
+// withNode is withAdmin for any of the services that take an admin's certificate.
+func (c *cluster) withNode(ctx context.Context, use func(grpc.ClientConnInterface) error) error {
 	security, err := certs.AdminDialing(c.certs)
 	if err != nil {
 		return err
@@ -126,7 +131,7 @@ func (c *cluster) withAdmin(ctx context.Context, use func(api.AdminClient) error
 		return best.err
 	}
 	c.id = cmp.Or(c.id, best.cluster)
-	return use(api.NewAdminClient(best.conn))
+	return use(best.conn)
 }
 
 // betterNodeWait allows for a connection and a call to the farthest region.
@@ -243,6 +248,9 @@ func (c *cluster) intercept(ctx context.Context, method string, req, reply any, 
 // absentError means that nothing answered, as when a node has yet to start. A failed handshake is an answer.
 type absentError struct{ error }
 
+// unknownCallError means that the node does not offer the call.
+type unknownCallError struct{ error }
+
 // explain turns a gRPC error into one for people.
 func (c *cluster) explain(err error) error {
 	switch s := status.Convert(err); s.Code() {
@@ -258,6 +266,8 @@ func (c *cluster) explain(err error) error {
 			return absentError{c.unreachable(s.Message())}
 		}
 		return c.unreachable(s.Message())
+	case codes.Unimplemented:
+		return unknownCallError{errors.New(s.Message())}
 	default:
 		return errors.New(s.Message())
 	}

@@ -2,13 +2,17 @@ package cli
 
 import (
 	"bufio"
+	"context"
 	"fmt"
-	"os"
+	"io"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/node/datadir"
+	"tallybrook.example/leasekeeper/internal/storage/crypt"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store/lifecycle"
 )
@@ -34,14 +38,16 @@ A file of writes has one in JSON on each line, and is printed as it is.`,
 		Args:    arguments(1, 1),
 	}
 	addJSONFlag(cmd)
+	var keys []crypt.Source
+	addKeyFlags(cmd, &keys, "the node's directory")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		file, err := os.Open(args[0])
+		file, err := openInDataDir(cmd.Context(), args[0], keys)
 		if err != nil {
 			return err
 		}
 		defer file.Close()
 		if filepath.Ext(args[0]) == lifecycle.TailsSuffix {
-			_, err := file.WriteTo(cmd.OutOrStdout())
+			_, err := io.Copy(cmd.OutOrStdout(), file)
 			return err
 		}
 		w := bufio.NewWriter(cmd.OutOrStdout())
@@ -57,4 +63,20 @@ A file of writes has one in JSON on each line, and is printed as it is.`,
 		return w.Flush()
 	}
 	return cmd
+}
+
+// openInDataDir opens a file whose folder may be in an encrypted data directory.
+func openInDataDir(ctx context.Context, path string, sources []crypt.Source) (io.ReadCloser, error) {
+	keys, err := crypt.ReadKeys(ctx, sources)
+	if err != nil {
+		return nil, err
+	}
+	dir := filepath.Join(filepath.Dir(path), "..")
+	files := crypt.New(vfs.Default, dir)
+	if datadir.Encrypted(vfs.Default, dir) {
+		if _, err := files.Unlock(keys); err != nil {
+			return nil, fmt.Errorf("data directory %s: %w", dir, err)
+		}
+	}
+	return files.Open(path)
 }

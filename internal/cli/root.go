@@ -83,6 +83,7 @@ func newRoot(line ...string) *cobra.Command {
 		newBackupCommand(),
 		newRestoreCommand(),
 		newScrubCommand(),
+		newKeysCommand(),
 		newRecoverCommand(),
 		newUpgradeCommand(),
 		newLostCommand(),

@@ -8,23 +8,11 @@ import (
 	"google.golang.org/grpc"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/net/certs"
-	"tallybrook.example/leasekeeper/internal/net/rpc"
 )
 
 // withSecurity calls use with a node's security service. The errors of its calls are ready to show.
 func (c *cluster) withSecurity(ctx context.Context, use func(api.SecurityClient) error) error {
-	security, err := certs.AdminDialing(c.certs)
-	if err != nil {
-		return err
-	}
-	pool := rpc.NewPool(security, grpc.WithUnaryInterceptor(c.intercept))
-	defer pool.Close()
-	best := c.awaitNode(ctx, pool, c.addrs.list)
-	if best.err != nil {
-		return best.err
-	}
-	return use(api.NewSecurityClient(best.conn))
+	return c.withNode(ctx, func(conn grpc.ClientConnInterface) error { return use(api.NewSecurityClient(conn)) })
 }
 
 // unreachedNode is one that a command could not ask.

@@ -94,6 +94,7 @@ current, or after 'node confirm'.`,
 	flags.Var(&join, "join", "other nodes' addresses, which may include this one's")
 	flags.StringVar(&cfg.Certs, "certs", "", "a directory with ca.crt, node.crt and node.key, for mutual TLS on both ports")
 	flags.BoolVar(&cfg.Insecure, "insecure", false, "allow addresses other than loopback without certificates")
+	addKeyFlags(cmd, &cfg.Keys, "--dir")
 	flags.BoolVar(&cfg.Moved, "moved", false, "say that --dir has come from another address, so that it finds its cluster through --join alone")
 	flags.BoolVar(&cfg.Migrate, "migrate", false, "open a directory that cannot be upgraded by rolling, once every node of the earlier release has stopped")
 	flags.BoolVar(&cfg.TrustDisk, "trust-disk", false, "promise that the disk is never restored from a snapshot, so that the node confirms itself once a range has waited a minute for it")

@@ -17,6 +17,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/cluster/allocator"
 	"tallybrook.example/leasekeeper/internal/net/transport"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
+	"tallybrook.example/leasekeeper/internal/storage/crypt"
 	"tallybrook.example/leasekeeper/internal/store/changes"
 )
 
@@ -50,6 +51,8 @@ type Config struct {
 	//
 	// A directory that shows itself to be a copy still waits for its peers, and is confirmed only if Moved is set too.
 	TrustDisk bool
+	// Keys say where to find the key that encrypts Dir, and then any earlier ones that it may still be under.
+	Keys []crypt.Source
 	// MarkerDirs are the directories in tmpfs that may hold the reboot marker, the best first.
 	// With none, every start counts as a reboot.
 	MarkerDirs []string

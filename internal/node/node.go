@@ -22,9 +22,11 @@ import (
 	"tallybrook.example/leasekeeper/internal/net/transport"
 	"tallybrook.example/leasekeeper/internal/node/datadir"
 	"tallybrook.example/leasekeeper/internal/node/marker"
+	"tallybrook.example/leasekeeper/internal/ops/encryption"
 	"tallybrook.example/leasekeeper/internal/ops/guard"
 	"tallybrook.example/leasekeeper/internal/ops/security"
 	"tallybrook.example/leasekeeper/internal/ops/web"
+	"tallybrook.example/leasekeeper/internal/storage/crypt"
 	"tallybrook.example/leasekeeper/internal/storage/raftlog"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store/loop"
@@ -52,6 +54,9 @@ type process struct {
 	// guard checks every caller, and guarded has what it records and the keys that it refuses.
 	guard   *guard.Guard
 	guarded *security.Local
+	// encrypting is cfg.FS if the node has a key, and otherwise only lists the files.
+	encrypting *crypt.FS
+	encryption *encryption.Service
 	// version is the directory's stage. Only advance raises it, so it is never ahead of the disk.
 	version *version.Gate
 	// dir is set once, before any goroutine that uses it starts.
@@ -91,6 +96,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	p.enter("opening the data directory")
+	p.wrapFiles()
 	if cfg.Certs != "" {
 		watching, stop := context.WithCancel(ctx)
 		defer stop()
@@ -172,6 +178,10 @@ func (p *process) run(ctx context.Context) (err error) {
 	lobby := p.openLobby()
 	defer func() { lobby.close() }()
 	p.loadRevoked()
+	keys, err := p.unlock(ctx)
+	if err != nil {
+		return err
+	}
 	if obstacle := datadir.CheckRolling(p.cfg.FS, p.cfg.Dir); obstacle != nil {
 		if !p.cfg.Migrate {
 			return obstacle
@@ -187,6 +197,11 @@ func (p *process) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.dir.Close()) }()
+	stopEncrypting, err := p.encrypt(keys)
+	if err != nil {
+		return err
+	}
+	defer stopEncrypting()
 	defer p.keepGuardsFiles()()
 	p.version.Advance(p.dir.Identity().Stage)
 	p.blank.Store(p.dir.Identity().Cluster == "")

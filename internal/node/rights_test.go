@@ -216,6 +216,7 @@ func tableOfCalls() map[string][]attempt {
 	add(v1+"Upgrade", "Status Finalize", attempt{operators, empty})
 	add(v1+"Backup", "Describe Identify Hold Resume ListPins ListUnmarked Release Export Checksum Load LastLoaded ChangeLoss FinishShard FinishRestore NoteBackup ForgetBackup", attempt{operators, garbled})
 	add(v1+"Recovery", "ListCopies Enlist Bar ReadCopy MendCopy Rebuild Choose Settle", attempt{operators, garbled})
+	add(v1+"Keys", "Status Rotate", attempt{operators, garbled})
 	add(v1+"Scrub", "Inventory CheckTables CompareRange", attempt{operators, garbled})
 	add(v1+"Security", "Revoke ListRevoked Audit Top", attempt{operators, empty})
 

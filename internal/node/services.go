@@ -49,6 +49,7 @@ func (p *process) registerPublic(
 ) *ledgerapi.Service {
 	books := registerKV(s, id, kv, feeds, etcdWrites)
 	api.RegisterAdminServer(s, admin)
+	api.RegisterKeysServer(s, p.encryption)
 	grpc_health_v1.RegisterHealthServer(p.inbox.Unary(s), probe)
 	described := reflection.ServerOptions{Services: s, DescriptorResolver: etcdkv.Descriptors{Files: protoregistry.GlobalFiles}}
 	grpc_reflection_v1.RegisterServerReflectionServer(s, reflection.NewServerV1(described))

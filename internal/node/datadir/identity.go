@@ -36,6 +36,8 @@ type Identity struct {
 	History health.History `json:"history,omitempty"`
 	// Old is the proof, if a peer has given one, that the directory cannot be Node.
 	Old string `json:"old,omitempty"`
+	// Encrypted means that the directory has a key ring.
+	Encrypted bool `json:"encrypted,omitempty"`
 }
 
 // savedIdentity is the content of an identity file.
@@ -86,10 +88,14 @@ func (d *Dir) readIdentityFrom(name File) (Identity, error) {
 }
 
 func (d *Dir) writeIdentity(id Identity) error {
+	floor := id.Stage.Floor
+	if id.Encrypted {
+		floor = max(floor, version.V5)
+	}
 	content := func(temporary string) ([]byte, error) {
 		file, statErr := d.stat(d.fs.PathBase(temporary))
 		data, err := json.MarshalIndent(savedIdentity{id, file.id()}, "", "  ")
-		return withHeader(max(format, uint32(id.Stage.Floor)), append(data, '\n')), errors.Join(statErr, err)
+		return withHeader(max(format, uint32(floor)), append(data, '\n')), errors.Join(statErr, err)
 	}
 	for _, file := range []File{spareFile, identityFile} {
 		if err := disk.WriteFileFrom(d.fs, d.join(string(file)), content); err != nil {

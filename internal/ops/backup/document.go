@@ -19,7 +19,7 @@ const (
 )
 
 // These follow the name of a file.
-var errMissing, errDamaged = errors.New("is missing"), errors.New("is damaged")
+var errMissing, errDamaged = errors.New("is missing"), objects.ErrDamaged
 
 func putDocument[T any](ctx context.Context, store objects.Store, name string, value T) error {
 	body, err := json.Marshal(value)
@@ -39,6 +39,9 @@ func getDocument[T any](ctx context.Context, store objects.Store, name string) (
 
 // decodeDocument returns the document's format. Its errors call the document by the given name.
 func decodeDocument[T any](content []byte, name string, into *T) (version int, err error) {
+	if err := objects.CheckUnencrypted(content); err != nil {
+		return 0, err
+	}
 	first, body, _ := bytes.Cut(content, []byte("\n"))
 	var sum []byte
 	if fields, _ := fmt.Sscanf(string(first), documentHeader, &version, &sum); fields > 0 && (version < 1 || version > format) {

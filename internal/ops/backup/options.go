@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/storage/crypt"
 	"tallybrook.example/leasekeeper/internal/storage/objects"
 )
 
@@ -33,6 +34,8 @@ type Options struct {
 	Partial bool
 	// Shard is this command's share of the work.
 	Shard Shard
+	// Keys encrypt the backup, unless there are none.
+	Keys crypt.Keys
 
 	// cluster, if set, is the ID of the only cluster to use.
 	cluster string
@@ -40,7 +43,11 @@ type Options struct {
 
 // open returns the store at location, which is a directory or a bucket's URL.
 func (o Options) open(location string) (objects.Store, error) {
-	return objects.At(location, objects.Limits{Timeout: o.Timeout, MaxWait: o.Patience})
+	store, err := objects.At(location, objects.Limits{Timeout: o.Timeout, MaxWait: o.Patience})
+	if err != nil || len(o.Keys) == 0 {
+		return store, err
+	}
+	return objects.Encrypted(store, o.Keys), nil
 }
 
 // MaxParallel bounds the ranges that one command works on at once, and so its memory.

@@ -60,6 +60,7 @@ var calls = tabulate(map[string]map[Class][]string{
 		Step:        {"ReadCopy"},
 		WritingStep: {"MendCopy", "Rebuild", "Choose"},
 	},
+	"leasekeeper.v1.Keys":     {Query: {"Status"}, Command: {"Rotate"}},
 	"leasekeeper.v1.Scrub":    {Query: {"Inventory"}, Step: {"CheckTables", "CompareRange"}},
 	"leasekeeper.v1.Security": {Query: {"ListRevoked", "Audit", "Top"}, Command: {"Revoke"}},
 

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/storage/crypt"
 )
 
 // Overlay gathers the changes to a number of copies, each of one range, and keeps the latest change to
@@ -40,13 +41,13 @@ const (
 	batchBytes = 1 << 20
 )
 
-// NewOverlay makes a folder in the temporary directory, which Close removes.
+// NewOverlay makes a folder in the temporary directory, which Close removes. Its files can be read only by this process.
 func NewOverlay(copies int) (*Overlay, error) {
 	dir, err := os.MkdirTemp("", "leasekeeper-restore-")
 	if err != nil {
 		return nil, err
 	}
-	return openOverlay(vfs.Default, dir, copies, 64<<20)
+	return openOverlay(crypt.Temporary(vfs.Default, dir), dir, copies, 64<<20)
 }
 
 func openOverlay(fs vfs.FS, dir string, copies int, bufferBytes uint64) (*Overlay, error) {

@@ -36,7 +36,7 @@ const (
 )
 
 // ErrDamaged means that a segment is not as it was written.
-var ErrDamaged = errors.New("the file is damaged")
+var ErrDamaged = objects.ErrDamaged
 
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -206,8 +206,8 @@ func readBlocks(from io.Reader, blocks []Block, visit func(Record) error) (err e
 
 // inFile names the file in a report of damage. The store's own errors name it already.
 func inFile(path string, err error) error {
-	if errors.Is(err, ErrDamaged) {
-		return fmt.Errorf("%s: %w", path, err)
+	if errors.Is(err, ErrDamaged) && !errors.As(err, new(*fs.PathError)) {
+		return fmt.Errorf("%s: the file %w", path, err)
 	}
 	return err
 }
