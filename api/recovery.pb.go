@@ -771,9 +771,13 @@ type CopyPart struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The range that is to be rebuilt, with the part's span as its own.
-	Range         *Range      `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
-	Copy          *RangeCopy  `protobuf:"bytes,3,opt,name=copy,proto3" json:"copy,omitempty"`
-	Kvs           []*KeyValue `protobuf:"bytes,4,rep,name=kvs,proto3" json:"kvs,omitempty"`
+	Range *Range      `protobuf:"bytes,2,opt,name=range,proto3" json:"range,omitempty"`
+	Copy  *RangeCopy  `protobuf:"bytes,3,opt,name=copy,proto3" json:"copy,omitempty"`
+	Kvs   []*KeyValue `protobuf:"bytes,4,rep,name=kvs,proto3" json:"kvs,omitempty"`
+	// Asks ReadCopy for the records of transactions in place of the keys.
+	WantsParts bool `protobuf:"varint,5,opt,name=wants_parts,json=wantsParts,proto3" json:"wants_parts,omitempty"`
+	// Those that the copy can read, in order, with the keys and values that its store has for them.
+	Parts         []*KeyValue `protobuf:"bytes,6,rep,name=parts,proto3" json:"parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -832,6 +836,20 @@ func (x *CopyPart) GetCopy() *RangeCopy {
 func (x *CopyPart) GetKvs() []*KeyValue {
 	if x != nil {
 		return x.Kvs
+	}
+	return nil
+}
+
+func (x *CopyPart) GetWantsParts() bool {
+	if x != nil {
+		return x.WantsParts
+	}
+	return false
+}
+
+func (x *CopyPart) GetParts() []*KeyValue {
+	if x != nil {
+		return x.Parts
 	}
 	return nil
 }
@@ -924,6 +942,8 @@ type RebuiltRange struct {
 	// Where the range begins: above every term and revision that its keys can have had.
 	Term     uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Revision int64  `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// From other copies of the same moment, as in CopyPart. They stand in for those that the source has lost.
+	Parts []*KeyValue `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
 	// Nodes ignore this.
 	MarkLostKeys  bool `protobuf:"varint,55,opt,name=mark_lost_keys,json=markLostKeys,proto3" json:"mark_lost_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -986,6 +1006,13 @@ func (x *RebuiltRange) GetRevision() int64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *RebuiltRange) GetParts() []*KeyValue {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
 }
 
 func (x *RebuiltRange) GetMarkLostKeys() bool {
@@ -1214,25 +1241,29 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04lost\x18\x02 \x03(\rR\x04lost\x12\x12\n" +
-	"\x04view\x18\x03 \x01(\fR\x04view\"\xb1\x01\n" +
+	"\x04view\x18\x03 \x01(\fR\x04view\"\x82\x02\n" +
 	"\bCopyPart\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12+\n" +
 	"\x05range\x18\x02 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x12-\n" +
 	"\x04copy\x18\x03 \x01(\v2\x19.leasekeeper.v1.RangeCopyR\x04copy\x12*\n" +
-	"\x03kvs\x18\x04 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x03kvs\"\xb7\x01\n" +
+	"\x03kvs\x18\x04 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x03kvs\x12\x1f\n" +
+	"\vwants_parts\x18\x05 \x01(\bR\n" +
+	"wantsParts\x12.\n" +
+	"\x05parts\x18\x06 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x05parts\"\xb7\x01\n" +
 	"\x0eRebuildRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x124\n" +
 	"\x06ranges\x18\x02 \x03(\v2\x1c.leasekeeper.v1.RebuiltRangeR\x06ranges\x12\x12\n" +
 	"\x04view\x18\x03 \x01(\fR\x04view\x12\"\n" +
 	"\rlast_range_id\x18\x04 \x01(\x04R\vlastRangeId\x12\x18\n" +
-	"\aprepare\x18\x05 \x01(\bR\aprepare\"\xc4\x01\n" +
+	"\aprepare\x18\x05 \x01(\bR\aprepare\"\xf4\x01\n" +
 	"\fRebuiltRange\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.leasekeeper.v1.RangeCopyR\x06source\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x03R\brevision\x12$\n" +
+	"\brevision\x18\x04 \x01(\x03R\brevision\x12.\n" +
+	"\x05parts\x18\x05 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x05parts\x12$\n" +
 	"\x0emark_lost_keys\x187 \x01(\bR\fmarkLostKeys\"\x98\x01\n" +
 	"\rChooseRequest\x12\x1d\n" +
 	"\n" +
@@ -1308,32 +1339,34 @@ var file_leasekeeper_v1_recovery_proto_depIdxs = []int32{
 	18, // 12: leasekeeper.v1.CopyPart.range:type_name -> leasekeeper.v1.Range
 	4,  // 13: leasekeeper.v1.CopyPart.copy:type_name -> leasekeeper.v1.RangeCopy
 	20, // 14: leasekeeper.v1.CopyPart.kvs:type_name -> leasekeeper.v1.KeyValue
-	11, // 15: leasekeeper.v1.RebuildRequest.ranges:type_name -> leasekeeper.v1.RebuiltRange
-	18, // 16: leasekeeper.v1.RebuiltRange.range:type_name -> leasekeeper.v1.Range
-	4,  // 17: leasekeeper.v1.RebuiltRange.source:type_name -> leasekeeper.v1.RangeCopy
-	18, // 18: leasekeeper.v1.ChooseRequest.range:type_name -> leasekeeper.v1.Range
-	18, // 19: leasekeeper.v1.SettleRequest.ranges:type_name -> leasekeeper.v1.Range
-	1,  // 20: leasekeeper.v1.Recovery.ListCopies:input_type -> leasekeeper.v1.ListCopiesRequest
-	6,  // 21: leasekeeper.v1.Recovery.Enlist:input_type -> leasekeeper.v1.EnlistRequest
-	8,  // 22: leasekeeper.v1.Recovery.Bar:input_type -> leasekeeper.v1.BarRequest
-	9,  // 23: leasekeeper.v1.Recovery.ReadCopy:input_type -> leasekeeper.v1.CopyPart
-	9,  // 24: leasekeeper.v1.Recovery.MendCopy:input_type -> leasekeeper.v1.CopyPart
-	10, // 25: leasekeeper.v1.Recovery.Rebuild:input_type -> leasekeeper.v1.RebuildRequest
-	12, // 26: leasekeeper.v1.Recovery.Choose:input_type -> leasekeeper.v1.ChooseRequest
-	13, // 27: leasekeeper.v1.Recovery.Settle:input_type -> leasekeeper.v1.SettleRequest
-	2,  // 28: leasekeeper.v1.Recovery.ListCopies:output_type -> leasekeeper.v1.ListCopiesResponse
-	7,  // 29: leasekeeper.v1.Recovery.Enlist:output_type -> leasekeeper.v1.EnlistResponse
-	0,  // 30: leasekeeper.v1.Recovery.Bar:output_type -> leasekeeper.v1.RecoveryDone
-	9,  // 31: leasekeeper.v1.Recovery.ReadCopy:output_type -> leasekeeper.v1.CopyPart
-	0,  // 32: leasekeeper.v1.Recovery.MendCopy:output_type -> leasekeeper.v1.RecoveryDone
-	0,  // 33: leasekeeper.v1.Recovery.Rebuild:output_type -> leasekeeper.v1.RecoveryDone
-	0,  // 34: leasekeeper.v1.Recovery.Choose:output_type -> leasekeeper.v1.RecoveryDone
-	0,  // 35: leasekeeper.v1.Recovery.Settle:output_type -> leasekeeper.v1.RecoveryDone
-	28, // [28:36] is the sub-list for method output_type
-	20, // [20:28] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	20, // 15: leasekeeper.v1.CopyPart.parts:type_name -> leasekeeper.v1.KeyValue
+	11, // 16: leasekeeper.v1.RebuildRequest.ranges:type_name -> leasekeeper.v1.RebuiltRange
+	18, // 17: leasekeeper.v1.RebuiltRange.range:type_name -> leasekeeper.v1.Range
+	4,  // 18: leasekeeper.v1.RebuiltRange.source:type_name -> leasekeeper.v1.RangeCopy
+	20, // 19: leasekeeper.v1.RebuiltRange.parts:type_name -> leasekeeper.v1.KeyValue
+	18, // 20: leasekeeper.v1.ChooseRequest.range:type_name -> leasekeeper.v1.Range
+	18, // 21: leasekeeper.v1.SettleRequest.ranges:type_name -> leasekeeper.v1.Range
+	1,  // 22: leasekeeper.v1.Recovery.ListCopies:input_type -> leasekeeper.v1.ListCopiesRequest
+	6,  // 23: leasekeeper.v1.Recovery.Enlist:input_type -> leasekeeper.v1.EnlistRequest
+	8,  // 24: leasekeeper.v1.Recovery.Bar:input_type -> leasekeeper.v1.BarRequest
+	9,  // 25: leasekeeper.v1.Recovery.ReadCopy:input_type -> leasekeeper.v1.CopyPart
+	9,  // 26: leasekeeper.v1.Recovery.MendCopy:input_type -> leasekeeper.v1.CopyPart
+	10, // 27: leasekeeper.v1.Recovery.Rebuild:input_type -> leasekeeper.v1.RebuildRequest
+	12, // 28: leasekeeper.v1.Recovery.Choose:input_type -> leasekeeper.v1.ChooseRequest
+	13, // 29: leasekeeper.v1.Recovery.Settle:input_type -> leasekeeper.v1.SettleRequest
+	2,  // 30: leasekeeper.v1.Recovery.ListCopies:output_type -> leasekeeper.v1.ListCopiesResponse
+	7,  // 31: leasekeeper.v1.Recovery.Enlist:output_type -> leasekeeper.v1.EnlistResponse
+	0,  // 32: leasekeeper.v1.Recovery.Bar:output_type -> leasekeeper.v1.RecoveryDone
+	9,  // 33: leasekeeper.v1.Recovery.ReadCopy:output_type -> leasekeeper.v1.CopyPart
+	0,  // 34: leasekeeper.v1.Recovery.MendCopy:output_type -> leasekeeper.v1.RecoveryDone
+	0,  // 35: leasekeeper.v1.Recovery.Rebuild:output_type -> leasekeeper.v1.RecoveryDone
+	0,  // 36: leasekeeper.v1.Recovery.Choose:output_type -> leasekeeper.v1.RecoveryDone
+	0,  // 37: leasekeeper.v1.Recovery.Settle:output_type -> leasekeeper.v1.RecoveryDone
+	30, // [30:38] is the sub-list for method output_type
+	22, // [22:30] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_recovery_proto_init() }

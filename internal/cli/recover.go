@@ -273,7 +273,7 @@ func (r lostRange) loss() string {
 		loss += ", but for certain the damaged keys in " + join(r.Damaged, " and ", spanRow.String)
 	}
 	if r.LostIDs {
-		loss += "; also its part of any transaction that was unfinished, since their records may be damaged"
+		loss += "; also its part of any transaction that was unfinished, if its record is damaged in every copy"
 	}
 	return loss
 }

@@ -9,9 +9,9 @@ The records of transactions are stored with the IDs, so a committed transfer cou
 
 **Fix.** Among copies with the same writes, one that has all its IDs comes first wherever it has the keys. If the chosen copy lacks some, the plan says that unfinished transactions may be lost.
 
-**Left.** Records are not carried from one copy to another, as keys are. So they are still lost if each of the newest copies has lost some IDs, or in a key group that only such a copy can read.
-Replicas that have a majority piece them together without `recover`.
-A copy reports only whether it lacks some IDs, and a patch carries only keys. Carrying records needs a new report and a new kind of patch, and was not built.
-That is `records-damaged-in-every-copy`. `TestARebuiltRangeHasTheRecordsThatAnyCopyHas` shows it, and fails if a copy with all its records is passed over.
+**Then.** Records were still lost if each of the newest copies had lost some IDs. `recover` now reads the sound records of every other copy with the same head and revision, and the rescue puts them in wherever it skips damage.
+Such copies have the same records, so nothing stale can come back. They travel with the order to rebuild, and are not patched into the source as keys are: the engine lists a loss of IDs across ranges, and could not clear one range's share of it.
+Request IDs are not carried. A lost one only makes its retry be refused as too old, and there can be ten minutes' worth of them. A record that is damaged in every newest copy is lost like a key, and the plan says that it may be.
+`TestARescueTakesLostPartsFromAnotherCopy` shows it on real stores, and `TestARebuiltRangeHasTheRecordsThatAnyCopyHas` shows which copies are asked.
 
 **Tests.** Two cases of `TestWhichRangesAreRebuiltAndFromWhat` in `internal/ops/recovery`, and `TestAPlanSaysThatLostRequestIDsMayCostTransactions` in `internal/cli`.

@@ -14,6 +14,7 @@
 //     entry. A key group that is damaged there comes from the latest copy in which it is sound.
 //  3. A group that is sound in no copy is patched from other copies that have the same writes. A copy
 //     that has missed a write is not used for that, since the group would mix two moments.
+//     Damaged records of transactions come from such copies too.
 //  4. The chosen copy applies every write and split in its log, committed or not.
 //  5. The range starts afresh from that copy in a new recovery epoch, with the survivors as its voters.
 //     Its revisions start above any that the lost replicas can have reached, so a condition on a lost

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -25,6 +26,9 @@ func (p *Plan) planPatches(r *Rebuild) {
 	for _, c := range r.Copies {
 		if !sameData(c, r.Source) || p.catchingUp(c) {
 			continue
+		}
+		if r.Source.GetLostRequestIds() && c != r.Source && !c.ruined() {
+			r.PartsFrom = append(r.PartsFrom, c)
 		}
 		sound := []keys.Span{SpanOf(c.GetSpan())}
 		for _, damaged := range c.GetDamaged() {
@@ -74,4 +78,24 @@ func (r *round) carry(ctx context.Context, to *Rebuild, patch Patch) error {
 			return err
 		}
 	}
+}
+
+// gatherParts returns the records of a range's transactions that any of its other newest copies can read.
+// Copies with the same writes have the same records, so each adds only what the source had.
+func (r *round) gatherParts(ctx context.Context, to *Rebuild) (parts []*api.KeyValue, _ error) {
+	for _, c := range to.PartsFrom {
+		shared, _ := SpanOf(c.GetSpan()).Cut(to.Desc.Span)
+		req := &api.CopyPart{ClusterId: r.View.Cluster, Range: to.Desc.Proto(), Copy: c.RangeCopy, WantsParts: true}
+		req.Range.Start, req.Range.End = shared.Start, shared.End
+		err := r.call(c.Host, func(node api.RecoveryClient) error {
+			resp, err := node.ReadCopy(ctx, req)
+			parts = append(parts, resp.GetParts()...)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(parts, func(a, b *api.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
+	return slices.CompactFunc(parts, func(a, b *api.KeyValue) bool { return bytes.Equal(a.Key, b.Key) }), nil
 }

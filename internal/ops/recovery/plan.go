@@ -69,6 +69,8 @@ type Rebuild struct {
 	// Patches can give it are left out.
 	Damaged []keys.Span
 	Patches []Patch
+	// PartsFrom are the copies that may have records of transactions which Source has lost.
+	PartsFrom []*Copy
 	// Older means that a copy with later writes was passed over, because it is damaged here.
 	Older bool
 	// Forked means that the copies are of two histories, so that their positions cannot be compared.

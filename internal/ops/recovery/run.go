@@ -257,6 +257,10 @@ func (r *round) rebuild(ctx context.Context) error {
 			if next.Source != nil {
 				rebuilt.Source = next.Source.RangeCopy
 			}
+			var err error
+			if rebuilt.Parts, err = r.gatherParts(ctx, next); err != nil {
+				return err
+			}
 			on := next.Desc.Replicas[0].Node
 			work[on] = append(work[on], rebuilt)
 		}
@@ -264,7 +268,11 @@ func (r *round) rebuild(ctx context.Context) error {
 	view := r.View.Encode()
 	for _, prepare := range []bool{true, false} {
 		err := r.callMembers(func(h *Host, node api.RecoveryClient) error {
-			for some := range slices.Chunk(work[h.Node()], perCall) {
+			together := perCall
+			if slices.ContainsFunc(work[h.Node()], func(b *api.RebuiltRange) bool { return len(b.Parts) > 0 }) {
+				together = 1 // Records can be large.
+			}
+			for some := range slices.Chunk(work[h.Node()], together) {
 				req := &api.RebuildRequest{ClusterId: r.View.Cluster, Ranges: some, View: view, LastRangeId: uint64(r.lastRange), Prepare: prepare}
 				if _, err := node.Rebuild(ctx, req); err != nil {
 					return err

@@ -270,6 +270,10 @@ func (s *Service) usePart(ctx context.Context, part *api.CopyPart, use func(*reb
 func (s *Service) ReadCopy(ctx context.Context, req *api.CopyPart) (*api.CopyPart, error) {
 	resp := &api.CopyPart{ClusterId: req.GetClusterId()}
 	return resp, s.usePart(ctx, req, func(source *rebuild.Service, b rebuild.Range) (err error) {
+		if req.GetWantsParts() {
+			resp.Parts, err = source.ReadParts(ctx, b)
+			return err
+		}
 		resp.Range = b.Desc.Proto()
 		resp.Kvs, resp.Range.End, err = source.ReadCopy(ctx, b)
 		return err
@@ -292,7 +296,7 @@ func checkPlanned(desc *ranges.Descriptor) error {
 
 func rebuilding(r *api.RebuiltRange, view *membership.View, lastRange ranges.ID) (rebuild.Range, error) {
 	desc := ranges.FromProto(r.GetRange())
-	b := rebuild.Range{Desc: desc, Source: r.GetSource(), Term: r.GetTerm(), Revision: r.GetRevision()}
+	b := rebuild.Range{Desc: desc, Source: r.GetSource(), Term: r.GetTerm(), Revision: r.GetRevision(), Spares: state.Spares{Parts: r.GetParts()}}
 	if err := checkPlanned(desc); err != nil || !desc.System() {
 		return b, err
 	}
@@ -304,7 +308,7 @@ func rebuilding(r *api.RebuiltRange, view *membership.View, lastRange ranges.ID)
 		}
 	}, lastRange, leap)
 	slices.SortFunc(records, func(a, b *api.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
-	b.Spares = records
+	b.Spares.Keys = records
 	b.Seed = func(w *state.Writer) {
 		// Another run may have seeded this copy with a greater leap. No change could follow a record above the list's version.
 		if later := view.RecordsPast(leap); desc.Span.Covers(later) {

@@ -125,7 +125,7 @@ func (s *stretch) newest() *Copy {
 		alike = slices.DeleteFunc(alike, (*Copy).ruined)
 	}
 	inUse := func(c *Copy) bool { return c.GetOldFiles() == nil }
-	// The records of transactions are stored with the request IDs, and no patch brings either.
+	// The records of transactions are stored with the request IDs, and no other copy can give the IDs.
 	hasIDs := func(c *Copy) bool { return !c.GetLostRequestIds() }
 	// Preferring the copy that is less damaged elsewhere keeps neighbouring stretches together.
 	return slices.MaxFunc(alike, func(a, b *Copy) int {

@@ -3,6 +3,7 @@ package state
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"compress/gzip"
 	"fmt"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
@@ -18,18 +20,18 @@ import (
 // Rescue stages all that can be read of snap, which may be of another engine, in place of
 // Add. It leaves out the keys that are known to be lost, and values that fail their checksum,
 // but only inside the spans in dispensable. It gives up as soon as stop returns an error.
-// Each of spares, which are in key order, stands in for its key if that is left out.
+// Each of spares stands in for its key or record if that is left out.
 //
 // If request IDs are lost, it raises the copy's mark past them, so that their retries are
 // refused and do not apply twice. now is the cluster's time. It returns the keys that it left out.
-func (in *Incoming) Rescue(snap *Snapshot, dispensable []keys.Span, spares []*api.KeyValue, now clock.Wall, stop func() error) (leftOut []keys.Span, err error) {
+func (in *Incoming) Rescue(snap *Snapshot, dispensable []keys.Span, spares Spares, now clock.Wall, stop func() error) (leftOut []keys.Span, err error) {
 	data := dataExtent(extent{}, snap.State.Desc.Space, snap.State.Desc.Span)
 	for p := (Piece{}); !p.last; {
 		from := p.Next
 		if p, err = snap.Piece(from); err == nil && p.Empty() {
 			p.From = from
 			err = in.skipDamage(snap, &p, dispensable, now)
-			p.fill(snap.State.Desc.Space, spares)
+			err = cmp.Or(err, p.fill(snap.State.Desc, spares))
 			if skipped, hasKeys := (extent{p.From, p.Next}).within(data); hasKeys {
 				leftOut = append(leftOut, skipped.span().Clone())
 			}
@@ -47,13 +49,57 @@ func (in *Incoming) Rescue(snap *Snapshot, dispensable []keys.Span, spares []*ap
 	return leftOut, nil
 }
 
-// fill gives a piece that has no records those of kvs that belong in it.
-func (p *Piece) fill(space api.Space, kvs []*api.KeyValue) {
-	for _, kv := range kvs {
-		if key := dataKey(nil, space, kv.Key); (extent{p.From, p.Next}).contains(key) {
-			p.records = wire.AppendBytes(wire.AppendBytes(p.records, key), appendRecord(nil, kv.Key, importedRecord(kv)))
+// Spares is what a rescue has from elsewhere. Both lists are in key order.
+type Spares struct {
+	Keys []*api.KeyValue
+	// Parts are from SoundParts, of copies that have applied the same writes.
+	Parts []*api.KeyValue
+}
+
+// fill gives a piece that has no records those of spares that belong in it.
+func (p *Piece) fill(desc *ranges.Descriptor, spares Spares) error {
+	add := func(key, value []byte) {
+		if (extent{p.From, p.Next}).contains(key) {
+			p.records = wire.AppendBytes(wire.AppendBytes(p.records, key), value)
 		}
 	}
+	for _, part := range spares.Parts {
+		if _, err := partIn(part.Key, part.Value); err != nil || !partsBucket.extent(desc.Space, desc.Span).contains(part.Key) {
+			return fmt.Errorf("the spare record %q is damaged, or is not of range %d", part.Key, desc.ID)
+		}
+		add(part.Key, part.Value)
+	}
+	for _, kv := range spares.Keys {
+		add(dataKey(nil, desc.Space, kv.Key), appendRecord(nil, kv.Key, importedRecord(kv)))
+	}
+	return nil
+}
+
+// SoundParts returns all the records of the range's transactions that can be read, as the store has them.
+func (s *Snapshot) SoundParts() (parts []*api.KeyValue, _ error) {
+	desc := s.State.Desc
+	all, data := partsBucket.extent(desc.Space, desc.Span), dataExtent(extent{}, desc.Space, desc.Span)
+	for from := all.lo; all.contains(from); {
+		p, err := s.Piece(from)
+		if err == nil && p.Empty() {
+			var bad extent
+			bad, err = s.damageAt(from, data)
+			p = Piece{Next: bad.hi}
+		}
+		if err == nil {
+			err = eachRecord(p.records, func(key, value []byte) error {
+				if _, bad := partIn(key, value); bad == nil {
+					parts = append(parts, &api.KeyValue{Key: key, Value: value})
+				}
+				return nil
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+		from = p.Next
+	}
+	return parts, nil
 }
 
 // skipDamage makes an empty piece reach past the damage that stopped it.

@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,7 +16,7 @@ import (
 )
 
 // rescued returns a new node with all that can be read of c after a restart.
-func (c copyOf) rescued() copyOf {
+func (c copyOf) rescued(parts ...*api.KeyValue) copyOf {
 	c.t.Helper()
 	must(c.t, c.Flush())
 	snap := c.crashed().Snapshot(*c.st, 7)
@@ -23,7 +24,7 @@ func (c copyOf) rescued() copyOf {
 	n := newNode(c.t)
 	in := n.Assemble(*c.st, 7)
 	defer in.Discard()
-	leftOut, err := in.Rescue(snap, []keys.Span{c.st.Desc.Span}, nil, now, func() error { return nil })
+	leftOut, err := in.Rescue(snap, []keys.Span{c.st.Desc.Span}, Spares{Parts: parts}, now, func() error { return nil })
 	must(c.t, err)
 	in.MarkLost(leftOut)
 	must(c.t, in.Install())
@@ -122,5 +123,36 @@ func TestLostIDsMakeNoKeyUnreadable(t *testing.T) {
 	}
 	if unreadable, lostIDs = c.LossesIn(0, keys.Span{Start: []byte("k6")}); len(unreadable) > 0 || lostIDs {
 		t.Errorf("the keys after the damage have %v, %t", unreadable, lostIDs)
+	}
+}
+
+func TestARescueTakesLostPartsFromAnotherCopy(t *testing.T) {
+	damaged := func(groups ...string) copyOf {
+		c := newCopy(t, small)
+		for _, group := range []string{"c}", "d}", "e}", "f}"} {
+			c.leavePart(group)
+		}
+		for _, group := range groups {
+			c.loseIDs(group)
+		}
+		return c
+	}
+	parts := func(c copyOf) (found []*api.KeyValue) {
+		snap := c.Snapshot(*c.st, 7)
+		defer snap.Close()
+		found, err := snap.SoundParts()
+		must(t, err)
+		return found
+	}
+	same := func(a, b *api.KeyValue) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) }
+	all, spares := parts(damaged()), parts(damaged("d}", "f}"))
+	if len(all) != 4 || len(spares) != 2 || len(parts(damaged("c}", "e}").rescued())) != 2 {
+		t.Fatalf("a sound copy has %d parts, and a damaged one %d", len(all), len(spares))
+	}
+	if got := parts(damaged("c}", "e}").rescued(spares...)); !slices.EqualFunc(got, all, same) {
+		t.Errorf("the rescued copy has %v", got)
+	}
+	if got := parts(damaged("c}", "d}").rescued(spares...)); !slices.EqualFunc(got, slices.Delete(all, 1, 2), same) {
+		t.Errorf("with one part lost in both copies, the rescued one has %v", got)
 	}
 }

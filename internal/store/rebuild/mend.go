@@ -19,6 +19,16 @@ func (s *Service) ReadCopy(ctx context.Context, b Range) (kvs []*api.KeyValue, e
 	return snap.FirstKeys()
 }
 
+// ReadParts returns the records of b's transactions that a prepared copy can read.
+func (s *Service) ReadParts(ctx context.Context, b Range) ([]*api.KeyValue, error) {
+	snap, err := s.pinCopy(ctx, &b, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer snap.Close()
+	return snap.SoundParts()
+}
+
 // MendCopy makes kvs all of b's keys in a prepared copy, durably. They must come from another
 // copy with the same head and revision, and so be what this one had before its damage.
 func (s *Service) MendCopy(ctx context.Context, b Range, kvs []*api.KeyValue) error {

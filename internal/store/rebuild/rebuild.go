@@ -77,9 +77,8 @@ type Range struct {
 	Revision int64
 	// Seed, if set, writes over the copy. It must be safe to repeat.
 	Seed func(*state.Writer)
-	// Spares are in key order, and stand in for keys that the copy has lost. What Seed writes
-	// there is left out with the damage.
-	Spares []*api.KeyValue
+	// Spares stand in for what the copy has lost. What Seed writes there is left out with the damage.
+	Spares state.Spares
 }
 
 // copyOf returns the state of the local keys that a range would be rebuilt from.
@@ -186,7 +185,7 @@ func (s *Service) Rebuild(ctx context.Context, source *Service, b Range) error {
 		staged.State.Mark = s.peers.Now()
 	}
 	// The cluster's own records are made again from the nodes' caches.
-	if !b.Desc.System() && len(b.Spares) == 0 {
+	if !b.Desc.System() && len(b.Spares.Keys) == 0 {
 		staged.MarkLost(leftOut)
 	}
 	return s.loop.OnLoop(ctx, func(done func(error)) {
