@@ -29,8 +29,7 @@ func checkMajority(ctx context.Context, addrs []string, members []probed) error 
 	others := slices.DeleteFunc(slices.Clone(addrs), func(addr string) bool {
 		return slices.Contains(answered, addr) || slices.Contains(listed, addr)
 	})
-	// A node of release 0.3 lists none, and an upgrade must not stop scripts that work.
-	if len(listed) == 0 || isMost(others) {
+	if isMost(others) {
 		return nil
 	}
 	listed = append(listed, laterAddresses(ctx, members[0])...)

@@ -1,7 +1,6 @@
 package etcdkv
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -236,13 +235,7 @@ func (w *watch) sendEvents(revision int64, events []*mvccpb.Event) {
 }
 
 func (w *watch) eventsOf(change *api.Change) (events []*mvccpb.Event) {
-	// A node of release 0.3 gives puts and deletes in place of writes.
-	unordered := slices.Clone(change.Puts)
-	for _, key := range change.Deletes {
-		unordered = append(unordered, &api.KeyValue{Key: key})
-	}
-	slices.SortFunc(unordered, func(a, b *api.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
-	for _, kv := range keyValues(append(unordered, change.Writes...)) {
+	for _, kv := range keyValues(change.Writes) {
 		event, filter := &mvccpb.Event{Type: mvccpb.PUT, Kv: kv}, pb.WatchCreateRequest_NOPUT
 		if kv.Version == 0 {
 			event.Type, kv.ModRevision, filter = mvccpb.DELETE, change.Revision, pb.WatchCreateRequest_NODELETE

@@ -70,7 +70,7 @@ func (r quietRange) follow(ctx context.Context, req *api.FeedRequest, deliver fu
 		return follow.Status(&feed.GapError{KeptAfter: present.Add(-r.kept)})
 	}
 	if from.Time < present.Add(-r.written) {
-		resp.Changes = []*api.Change{{Revision: lastRevision, Puts: []*api.KeyValue{{Key: req.Start}}}}
+		resp.Changes = []*api.Change{{Revision: lastRevision, Writes: []*api.KeyValue{{Key: req.Start, Version: 1}}}}
 	}
 	if err := deliver(resp); err != nil {
 		return err

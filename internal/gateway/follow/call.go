@@ -105,9 +105,6 @@ func (c *call) run(ctx context.Context, cluster Cluster, report func(context.Con
 		sending.Go(func() { c.keepSending(ctx, stream) })
 		resp, err = stream.Recv()
 	}
-	if err == nil {
-		err = c.checkSender(stream)
-	}
 	if opening.end(err == nil) {
 		return errLate
 	}

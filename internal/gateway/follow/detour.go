@@ -2,7 +2,6 @@ package follow
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"strconv"
 
@@ -12,10 +11,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
-// RelayHeader has the ID of a node to which a Pull call is to be passed on. A node that does so sends it back.
+// RelayHeader has the ID of a node to which a Pull call is to be passed on. A node that does so sends it back, since release 0.4 requires that.
 const RelayHeader = "leasekeeper-relay-to"
-
-var errNotRelayed = errors.New("a node of release 0.3 answered a call that it should have passed on")
 
 // detours chooses the way to each node. Only a leaseholder can start a feed, so one that cannot
 // be reached directly is tried every other time through a node that can.
@@ -51,16 +48,4 @@ func (c *call) open(ctx context.Context, cluster Cluster) (api.Feed_PullClient, 
 		ctx = metadata.AppendToOutgoingContext(ctx, RelayHeader, strconv.FormatUint(uint64(c.node), 10))
 	}
 	return cluster.Pull(ctx, c.entry, c.addr)
-}
-
-// checkSender follows the first response.
-func (c *call) checkSender(stream api.Feed_PullClient) error {
-	if c.entry == c.node {
-		return nil
-	}
-	header, err := stream.Header()
-	if err == nil && len(header.Get(RelayHeader)) == 0 {
-		return errNotRelayed
-	}
-	return err
 }

@@ -163,12 +163,12 @@ func (s *stretch) current() *ranges.Descriptor {
 // become ranges of their own if another copy is sound there, so that no good key is dropped.
 func aroundDamage(held *api.RangeCopy) (edges [][]byte) {
 	for _, damaged := range held.GetDamaged() {
-		// An end that is not inside a group is a bound already. The bounds must suit release 0.2's groups too.
+		// An end that is not inside a group is a bound already.
 		end := damaged.GetEnd()
-		if group := keys.ThroughBrace(end); len(group) < len(end) {
+		if group := keys.Group(end); len(group) < len(end) {
 			end = keys.Prefix(group).End
 		}
-		for _, edge := range [][]byte{keys.ThroughBrace(damaged.GetStart()), end} {
+		for _, edge := range [][]byte{keys.Group(damaged.GetStart()), end} {
 			if held.GetRange().GetSpace() == api.Space_SPACE_USER && SpanOf(held.GetSpan()).Contains(edge) &&
 				len(keys.Group(edge)) == len(edge) && len(edge) <= directory.MaxBoundary {
 				edges = append(edges, edge)
