@@ -32,7 +32,7 @@ func addFollowFlags(cmd *cobra.Command) *followFlags {
 	cmd.Flags().BoolVar(&f.follow, "follow", false, "go on saving every change, until stopped")
 	cmd.Flags().DurationVar(&f.baseEvery, "base-every", 24*time.Hour, "with --follow, how often to take a new base")
 	cmd.Flags().DurationVar(&f.keep, "keep", 0, "with --follow, delete what is needed only to go back further than this, such as 168h (default keep all)")
-	cmd.Flags().DurationVar(&f.stopWait, "stop-wait", 8*time.Second, "with --follow, how long a stop may wait to save the last writes (0 leaves them to the next run)")
+	cmd.Flags().DurationVar(&f.stopWait, "stop-wait", 8*time.Second, "with --follow, how long a stop may take, to save the last writes (0 leaves them to the next run)")
 	cmd.Flags().BoolVar(&f.forget, "forget", false, "only tell the cluster that its continuous backup has ended for good")
 	explicit(cmd.Flags(), "follow", "keep", "forget")
 	return f

@@ -27,7 +27,7 @@ type FollowOptions struct {
 	// BaseEvery is the time from one base to the next. Keep is how far back a restore must be able
 	// to go: what only earlier times need is deleted, unless it is zero. Only shard 0 uses them.
 	BaseEvery, Keep time.Duration
-	// StopWait is how long a stop may wait to save the writes that were acknowledged before it.
+	// StopWait is how long a stop may take, to save the writes that were acknowledged before it.
 	StopWait time.Duration
 	Logger   *slog.Logger
 }
@@ -75,7 +75,7 @@ func Follow(ctx context.Context, location string, opts FollowOptions) (Stopped, 
 	var duties sync.WaitGroup
 	ctx, stop := context.WithCancel(ctx)
 	// What hung storage still holds up when this ends is left behind.
-	lingering, giveUp := outlast(ctx, opts.StopWait+closingWait)
+	lingering, giveUp := outlast(ctx, opts.stopLimit())
 	defer giveUp()
 	defer func() { _ = await(lingering, func() error { duties.Wait(); return nil }) }()
 	defer stop()

@@ -19,11 +19,14 @@ const (
 	stoppingLag = time.Second
 	// cutMargin covers the few milliseconds by which a restore's last cut can fall short of a shard's last mark.
 	cutMargin = 100 * time.Millisecond
-	// closingWait is the most that a stop takes beyond StopWait, to finish an upload and to see what the backup has.
-	closingWait = 5 * time.Second
+	// closingWait is the end of a stop's time, which is kept for finishing an upload and seeing what the backup has.
+	closingWait = time.Second
 )
 
 var errNoBaseYet = errors.New("the latest writes cannot be restored until a base is finished and the log has passed it")
+
+// stopLimit bounds a whole stop.
+func (o FollowOptions) stopLimit() time.Duration { return max(o.StopWait, closingWait) }
 
 // Stopped says how far a follower had got when it stopped.
 type Stopped struct {
@@ -74,11 +77,12 @@ func (f *follower) saveUntilStopped(ctx, lingering context.Context, revoked *rev
 	return Stopped{Through: through, Unsaved: cmp.Or(<-unsaved, err)}, nil
 }
 
-// awaitAcknowledged waits, for at most StopWait, until saveLog has saved every write that has been acknowledged.
+// awaitAcknowledged waits, for most of StopWait, until saveLog has saved every write that has been acknowledged.
 func (f *follower) awaitAcknowledged(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, f.opts.StopWait)
+	limit := f.opts.StopWait - min(closingWait, f.opts.StopWait/2)
+	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	late := fmt.Errorf("the log did not reach the present within %v", f.opts.StopWait)
+	late := fmt.Errorf("the log did not reach the present within %v", limit)
 	if ctx.Err() != nil {
 		return late
 	}

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/ops/backup/backuplog"
 	"tallybrook.example/leasekeeper/internal/storage/objects"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 func TestAStopWaitsUntilTheLastCutHasItsGoal(t *testing.T) {
@@ -46,21 +44,18 @@ func (hungStore) List(ctx context.Context) ([]objects.Entry, error) {
 func TestAStopDoesNotWaitForHungStorage(t *testing.T) {
 	f := newSketch(t).follower()
 	f.store = hungStore{f.store}
+	if limit := (FollowOptions{StopWait: 8 * time.Second}).stopLimit(); limit != 8*time.Second {
+		t.Errorf("a stop that may take 8 s is given %v", limit)
+	}
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithTimeout(t.Context(), time.Second)
 		defer stop()
-		lingering, giveUp := outlast(ctx, closingWait)
+		lingering, giveUp := outlast(ctx, f.opts.stopLimit())
 		defer giveUp()
 		began := time.Now()
 		stopped, err := f.saveUntilStopped(ctx, lingering, nil)
-		took := time.Since(began) - time.Second
-		if err != nil || stopped.Unsaved == nil || took > closingWait {
+		if took := time.Since(began) - time.Second; err != nil || stopped.Unsaved == nil || took > max(f.opts.StopWait, time.Second) {
 			t.Errorf("after %v it gave %+v: %v", took, stopped, err)
 		}
-		var bug error
-		if took > f.opts.StopWait {
-			bug = fmt.Errorf("the stop took %v, and may take %v", took, f.opts.StopWait)
-		}
-		known.Failure(t, "hung-storage-delays-a-stop", bug)
 	})
 }
