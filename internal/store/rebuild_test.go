@@ -286,7 +286,7 @@ func TestSparesStandInForTheKeysThatACopyHasLost(t *testing.T) {
 				b.Desc.StartEpoch(someEpoch, nil, held.Last.Term, held.Last.Index)
 				b.Desc.Replicas = []ranges.Replica{{ID: 100, Node: survivor.loop.Node, Role: api.Role_ROLE_VOTER}}
 				for _, key := range []string{"a", "b", "d"} {
-					b.Spares = append(b.Spares, &api.KeyValue{Key: []byte(key), Value: []byte("spare"), CreateRevision: 1, ModRevision: 1, Version: 1})
+					b.Spares.Keys = append(b.Spares.Keys, &api.KeyValue{Key: []byte(key), Value: []byte("spare"), CreateRevision: 1, ModRevision: 1, Version: 1})
 				}
 				return errors.Join(survivor.Rebuilder.Prepare(ctx, []rebuild.Range{b}), survivor.Rebuilder.Rebuild(ctx, survivor.Rebuilder, b))
 			})

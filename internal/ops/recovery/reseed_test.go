@@ -81,7 +81,7 @@ func TestEverySeededRecordHasASpare(t *testing.T) {
 	b, err := rebuilding(&api.RebuiltRange{Range: desc.Proto(), Revision: 7}, view, 9)
 	var want, got []string
 	seeding := view.Reseed(func(key, _ []byte) { want = append(want, string(key)) }, 9, ranges.GenerationLeap)
-	for _, kv := range b.Spares {
+	for _, kv := range b.Spares.Keys {
 		if kv.Version == 1 && kv.ModRevision == 7 {
 			got = append(got, string(kv.Key))
 		}
