@@ -23,15 +23,16 @@ const (
 // Inbox is a node's memory for the messages that package admission does not count as they arrive.
 // Each counts from before it is read until the node has done with it.
 type Inbox struct {
-	bytes, waiting *Quota
-	laggards       Laggards
+	bytes, waiting, unread *Quota
+	laggards               Laggards
 }
 
 // NewInbox returns an empty Inbox.
 func NewInbox() *Inbox {
 	bytes := New(inboxBytes, fmt.Sprintf("%d MiB for streamed requests", inboxBytes>>20))
 	waiting := New(maxWaiting, fmt.Sprintf("%d streamed requests that wait for memory", maxWaiting))
-	return &Inbox{bytes: bytes, waiting: waiting, laggards: Laggards{Short: bytes.Short, Grace: StallTime}}
+	unread := New(unreadBytes, fmt.Sprintf("%d MiB for streams that it is not reading", unreadBytes>>20))
+	return &Inbox{bytes: bytes, waiting: waiting, unread: unread, laggards: Laggards{Short: bytes.Short, Grace: StallTime}}
 }
 
 // Admit waits for room for a message of the call with the given context. Its error is a status.
@@ -54,6 +55,11 @@ func (in *Inbox) ServerOption() grpc.ServerOption {
 	return grpc.StreamInterceptor(func(srv any, stream grpc.ServerStream, info *grpc.StreamServerInfo, next grpc.StreamHandler) error {
 		r := &reader{inbox: in, call: stream.Context(), single: !info.IsClientStream}
 		defer r.end()
+		if info.IsClientStream {
+			link, _ := LinksOf(r.call)
+			r.unread = newUnread(link, in.unread.Open(CallerOf(r.call)))
+			defer r.unread.end()
+		}
 		return next(srv, readStream{stream, r})
 	})
 }
@@ -91,6 +97,8 @@ type reader struct {
 	inbox  *Inbox
 	call   context.Context
 	single bool
+	// unread is nil for a call that has one request.
+	unread *unread
 
 	// A handler may return while another goroutine reads.
 	mu      sync.Mutex
@@ -100,7 +108,16 @@ type reader struct {
 
 func (r *reader) next(into any) error {
 	r.hold(nil, false)
-	return rpc.ReceiveNext(r.call, into, r.single, r.admit)
+	r.unread.asks()
+	size := 0
+	err := rpc.ReceiveNext(r.call, into, r.single, func(bytes int) error {
+		size = bytes
+		return r.admit(size)
+	})
+	if err == nil {
+		r.unread.took(size) // After an error or the last message, nothing more is buffered.
+	}
+	return err
 }
 
 func (r *reader) end() { r.hold(nil, true) }

@@ -3,9 +3,9 @@ package server_test
 import (
 	"context"
 	"encoding/binary"
-	"fmt"
 	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -24,7 +24,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/net/framed"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/net/rpc/pace"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // echoing gives each request an empty answer. After an empty frame it reads no more, like a session that is full.
@@ -183,25 +182,48 @@ func TestACallerThatReadsNoResultsGivesWay(t *testing.T) {
 	})
 }
 
-func TestAStreamThatIsNotBeingReadTakesNoMoreRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		m := serveInMemory(t)
-		defer must(m.inbox.Admit(t.Context(), oneShare))()
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		stream := must(api.NewKVClient(m.dial(1 << 30)).Stream(ctx))
-		must(0, stream.Send(new(api.Requests)))
-		// The client buffers the last request that it takes.
-		taken := -1
-		for taken < 8 && stream.Send(&api.Requests{Requests: []*api.Request{putOf(1 << 20)}}) == nil {
-			taken++
-		}
-		var bug error
-		if taken >= 2 {
-			if bug = fmt.Errorf("the node took %d MiB on one stream while its caller's share was spent", taken); taken > 4 {
-				t.Errorf("%v, which is more than the stream's window", bug)
+func TestStreamsThatAreNotBeingReadShareALimit(t *testing.T) {
+	// A caller's share is 96 full windows.
+	for _, c := range []struct {
+		streams, each int
+		cut           bool
+	}{{90, 4 << 20, false}, {100, 4 << 20, true}, {200, 1 << 10, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			m := serveInMemory(t)
+			conn := m.dial(1 << 30)
+			prompt := must(api.NewKVClient(conn).Stream(t.Context()))
+			var ended atomic.Bool
+			for range c.streams {
+				stream := must(api.NewKVClient(conn).Stream(t.Context()))
+				must(0, stream.Send(new(api.Requests)))
+				go func() {
+					_, err := stream.Recv()
+					ended.Store(err != nil)
+				}()
 			}
+			// A stream that is read carries those bytes here, since the node cannot tell whose they are.
+			must(0, prompt.Send(&api.Requests{Requests: []*api.Request{putOf(c.each)}}))
+			must(prompt.Recv())
+			if time.Sleep(2 * time.Second); ended.Load() != c.cut {
+				t.Errorf("%d streams that may each have %d bytes were cut: %t", c.streams, c.each, !c.cut)
+			}
+		})
+	}
+}
+
+func TestAnyNumberOfStreamsThatAreReadKeepTheirConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn := serveInMemory(t).dial(1 << 30)
+		var streams []api.KV_StreamClient
+		for range 200 {
+			streams = append(streams, must(api.NewKVClient(conn).Stream(t.Context())))
 		}
-		known.Failure(t, "unread-streams-fill-buffers", bug)
+		for range 3 {
+			for _, stream := range streams {
+				must(0, stream.Send(&api.Requests{Requests: []*api.Request{putOf(32 << 10)}}))
+				must(stream.Recv())
+			}
+			time.Sleep(time.Second)
+		}
 	})
 }

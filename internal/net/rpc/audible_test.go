@@ -93,7 +93,7 @@ func TestKeepalivesSpareALongMessageOnASlowLink(t *testing.T) {
 func TestTheNodesKeepaliveSparesALongReplyToAClientWithWideWindows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		known.Failure(t, "keepalive-on-slow-links", echoSlowly(t, dialAsEtcd, nil,
-			grpc.WithStaticStreamWindowSize(streamWindow), grpc.WithStaticConnWindowSize(connWindow)))
+			grpc.WithStaticStreamWindowSize(StreamWindow), grpc.WithStaticConnWindowSize(connWindow)))
 	})
 }
 
@@ -103,7 +103,7 @@ type dialer func(string, Security, Connector, ...grpc.DialOption) (*grpc.ClientC
 // The call itself must succeed.
 func echoSlowly(t *testing.T, dial dialer, security Security, options ...grpc.DialOption) error {
 	defer time.Sleep(time.Second) // A last read of the link may be asleep.
-	link, server := trickleListener{bufconn.Listen(streamWindow)}, NewServer(security, grpc.UnknownServiceHandler(echo))
+	link, server := trickleListener{bufconn.Listen(StreamWindow)}, NewServer(security, grpc.UnknownServiceHandler(echo))
 	go server.Serve(link) //nolint:errcheck // It ends with Stop.
 	defer server.Stop()
 	conn, err := dial("127.0.0.1:1", security, link.connect, options...)

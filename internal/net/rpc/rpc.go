@@ -18,9 +18,9 @@ const MaxMessage = 64 << 20
 const HandshakeTimeout = 10 * time.Second
 
 const (
-	// Fixed windows spare the pings that gRPC would send after each burst to
+	// StreamWindow is the most that gRPC buffers for a stream. Fixed windows spare the pings that gRPC would send after each burst to
 	// size them. 4 MiB carries 28 MB/s over a round trip of 150 ms.
-	streamWindow = 4 << 20
+	StreamWindow = 4 << 20
 	connWindow   = 16 << 20
 
 	// Keepalives only clear away dead connections: requests leave a silent node
@@ -40,7 +40,7 @@ func newClient(to target, security Security, connect Connector, extra []grpc.Dia
 		grpc.WithResolvers(to), grpc.WithContextDialer(connect), grpc.WithNoProxy(),
 		grpc.WithTransportCredentials(security.Credentials()),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessage), grpc.MaxCallSendMsgSize(MaxMessage)),
-		grpc.WithStaticStreamWindowSize(streamWindow),
+		grpc.WithStaticStreamWindowSize(StreamWindow),
 		grpc.WithStaticConnWindowSize(connWindow),
 		grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: pingEvery, Timeout: pingTimeout}),
 		grpc.WithConnectParams(reconnect),
@@ -56,7 +56,7 @@ func NewServer(security Security, extra ...grpc.ServerOption) *grpc.Server {
 		receiveGzip(),
 		grpc.MaxRecvMsgSize(MaxMessage),
 		grpc.MaxSendMsgSize(MaxMessage),
-		grpc.StaticStreamWindowSize(streamWindow),
+		grpc.StaticStreamWindowSize(StreamWindow),
 		grpc.StaticConnWindowSize(connWindow),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 3 * pingEvery, Timeout: 2 * pingTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: pingEvery / 2, PermitWithoutStream: true}),
