@@ -24,7 +24,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/node/datadir"
 	"tallybrook.example/leasekeeper/internal/ops/admin"
 	"tallybrook.example/leasekeeper/internal/rules/health"
-	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // listedAt returns the ID that the cluster's list of nodes has at an address.
@@ -150,7 +149,7 @@ func TestARecordFollowsANodeBackToItsOldAddress(t *testing.T) {
 	n.cfg.Addr, _ = freeAddrs(t)
 	n.start()
 	listedAt(t, operator, n.cfg.Addr)
-	known.Failure(t, "old-address-counts-against", mentionsAddress(namedWith(t, nodes[0], n.cfg.Addr), home))
+	must(t, mentionsAddress(namedWith(t, nodes[0], n.cfg.Addr), home))
 	n.stop()
 	// A crash would have come before the node had saved its new record.
 	must(t, os.WriteFile(cache, before, 0o600))

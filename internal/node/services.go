@@ -75,10 +75,12 @@ func (p namedProbe) Check(ctx context.Context, req *grpc_health_v1.HealthCheckRe
 	return p.Server.Check(ctx, req)
 }
 
-// addresses includes the nodes that have left, which an operator's list may still have.
+// addresses includes the nodes that have left and the addresses that nodes have moved from, which an operator's list may still have.
 func (m *member) addresses() (addrs []string) {
 	for _, node := range m.tracker.View().Nodes {
-		addrs = append(addrs, node.Addr)
+		if addrs = append(addrs, node.Addr); node.MovedFrom != "" {
+			addrs = append(addrs, node.MovedFrom)
+		}
 	}
 	return addrs
 }

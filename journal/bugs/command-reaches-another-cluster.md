@@ -44,9 +44,8 @@ The health check first sent a header for each address. A reader, a model, noted 
 
 A rerun of an older case, by a model, found a regression. During an outage, 6 of 480 runs of `put` with two addresses failed at once, where they should have waited. Nodes that cannot serve turn a new connection away at first, and the check gave up if that happened at every address. It now tries again until the timeout (`TestACommandThatHasReachedANodeOutlastsProbesThatAreTurnedAway`).
 
-## Still open: `old-address-counts-against`
+## A moved node's old address
 
 To a command, a moved node's old address looks exactly like the address of another cluster's node that is down. So no change to the command alone can accept the first and refuse the second.
-A trial kept the last address in each node's record, and the command then passed on real nodes. But 0.3 drops that field, so the comparison that tells two histories of the list of nodes apart had to ignore it. That change had no run of the fault tests, and was held back: the refusal harms nothing, and names the address.
-
-`TestARecordFollowsANodeBackToItsOldAddress` marks the missing address, and fails if the new one is missing.
+So each node's record now keeps the address that it last moved from, and nodes name that too. Release 0.4 drops the field, so the comparison that tells two histories of the list of nodes apart ignores it.
+Only one earlier address is kept, so that records do not grow where addresses change at every restart. `TestARecordFollowsANodeBackToItsOldAddress` checks it.

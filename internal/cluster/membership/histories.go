@@ -111,6 +111,7 @@ func (v *View) has(stored Node) bool {
 	if known.Addr == "" {
 		stored.Addr = ""
 	}
+	known.MovedFrom = stored.MovedFrom // A view that has passed through release 0.4 lacks it.
 	return known == stored
 }
 

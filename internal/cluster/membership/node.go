@@ -28,8 +28,10 @@ type Node struct {
 	// Directory is the random name of the node's data directory.
 	Directory string `json:"directory"`
 	// Addr is empty in the view of a copied directory, until a peer gives it again.
-	Addr   string `json:"addr"`
-	Region string `json:"region"`
+	Addr string `json:"addr"`
+	// MovedFrom is the address that it had before, which an operator's scripts may still name. Nothing calls it.
+	MovedFrom string `json:"moved_from,omitempty"`
+	Region    string `json:"region"`
 	// Seat is as in placement.Node.
 	Seat uint32 `json:"seat"`
 	Marks

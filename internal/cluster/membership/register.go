@@ -80,7 +80,7 @@ func (t *Tracker) Register(ctx context.Context, a Applicant) (node Node, err err
 		case node.Addr == a.Addr:
 			return nil, nil
 		}
-		node.Addr = a.Addr
+		node.Addr, node.MovedFrom = a.Addr, node.Addr
 		return []Node{node}, nil
 	})
 	if err != nil {

@@ -148,7 +148,7 @@ func (v *View) WithoutAddresses() *View {
 	next := new(*v)
 	next.Nodes = slices.Clone(v.Nodes)
 	for i := range next.Nodes {
-		next.Nodes[i].Addr = ""
+		next.Nodes[i].Addr, next.Nodes[i].MovedFrom = "", ""
 	}
 	return next
 }
