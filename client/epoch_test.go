@@ -92,7 +92,7 @@ func TestAClientProvesItsEpochToAReplicaInAnOlderOne(t *testing.T) {
 	}
 }
 
-func TestAClientThatKnowsAnEpochOnlyFromADescriptorStopsAReplicaInAnOlderOne(t *testing.T) {
+func TestAClientThatKnowsAnEpochOnlyFromADescriptorRefusesAnOlderReplicaAndCannotStopIt(t *testing.T) {
 	c, kv := start(t)
 	var recovered ranges.Descriptor
 	c.change(func() { recovered = *c.at("k").desc })
@@ -123,5 +123,5 @@ func TestAClientThatKnowsAnEpochOnlyFromADescriptorStopsAReplicaInAnOlderOne(t *
 	if len(stopped) == 0 {
 		bug = errors.New("the client has no proof of the epoch, so the older replica goes on serving others")
 	}
-	known.Failure(t, "overlooked-majority-serves-on", bug)
+	known.Limit(t, "overlooked-majority-serves-on", bug)
 }

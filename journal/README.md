@@ -126,6 +126,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [recovery-epochs](recovery-epochs.md) | Fencing what an operator's override overlooked, keeping its writes, and why nothing arbitrates forks |
 | [giving-a-node-up](giving-a-node-up.md) | When `recover` may give a node up |
 | [lost-keys](lost-keys.md) | Why lost keys are unavailable, and never absent |
+| [inherent-limits](inherent-limits.md) | Which issues no design removes, and why |
 | [whole-groups](whole-groups.md) | Why a key group is restored only whole, and its survivors go to a file |
 | [rolling-upgrades](rolling-upgrades.md) | Two numbers on each node let 0.2 and 0.3 serve together, and make finalizing safe at any crash |
 | [migrating-and-trust](migrating-and-trust.md) | Rolling only from 0.4, `start --migrate` for the rest, and `--trust-disk` as an automatic confirm |

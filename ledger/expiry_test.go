@@ -102,12 +102,12 @@ func captureAfterAStepBack(t *testing.T, late time.Duration, diskFull bool) erro
 	return nil
 }
 
-func TestAHoldThatWasShownAsExpiredStaysSo(t *testing.T) {
+func TestAHoldThatWasShownAsExpiredStaysSoUnlessThatCouldNotBeRecorded(t *testing.T) {
 	check(t, captureAfterAStepBack(t, 240*time.Millisecond, false))
 	check(t, captureAfterAStepBack(t, 240*time.Millisecond, true))
 	check(t, captureAfterAStepBack(t, clockAllowance/2, true))
 	check(t, captureAfterAStepBack(t, 10*time.Second, false))
-	known.Failure(t, "unrecorded-expiry", captureAfterAStepBack(t, 10*time.Second, true))
+	known.Limit(t, "unrecorded-expiry", captureAfterAStepBack(t, 10*time.Second, true))
 }
 
 // The hold has been evaluated and has expired before the call begins, but reads see it only from the call's nth request on.

@@ -17,7 +17,7 @@ func postedAgain(t *testing.T, c *twoRanges, id string) error {
 	return nil
 }
 
-func TestALostHistoryThatAddsUpIsNoticedWithNoFingerprint(t *testing.T) {
+func TestWithNoFingerprintOnlyALostHistoryWithOtherAmountsIsNoticed(t *testing.T) {
 	repeatAfterLosing := func(amount int64) error {
 		c := archivedShop(t)
 		arrive := loseWithLateCopies(t, c, Posting{ID: "lost", Amount: amount}, Posting{ID: "lost too", Amount: amount})
@@ -31,10 +31,10 @@ func TestALostHistoryThatAddsUpIsNoticedWithNoFingerprint(t *testing.T) {
 		return postedAgain(t, c, "new")
 	}
 	check(t, repeatAfterLosing(2))
-	known.Failure(t, "archives-of-the-first-release", repeatAfterLosing(1))
+	known.Limit(t, "archives-of-the-first-release", repeatAfterLosing(1))
 }
 
-func TestAnEpochBelowThatOfTheLastCheckIsNoticed(t *testing.T) {
+func TestOnlyAnEpochAboveThatOfTheLastCheckIsNoticed(t *testing.T) {
 	const ahead = 1 << 50
 	repeatAfter := func(epoch uint64) error {
 		c := newTwoRanges(t)
@@ -46,5 +46,5 @@ func TestAnEpochBelowThatOfTheLastCheckIsNoticed(t *testing.T) {
 		return postedAgain(t, c, "new")
 	}
 	check(t, repeatAfter(ahead+recoveryLeap))
-	known.Failure(t, "confirm-with-a-lower-epoch", repeatAfter(ahead-recoveryLeap))
+	known.Limit(t, "confirm-with-a-lower-epoch", repeatAfter(ahead-recoveryLeap))
 }

@@ -209,7 +209,7 @@ func TestNodesThatMissedARevocationDoNotVouchForEachOther(t *testing.T) {
 	if invoke(ctx, s.conn(retired.Dialing, 4), api.Recovery_ListCopies_FullMethodName, &api.ListCopiesRequest{}) == nil {
 		served = errors.New("a node's revoked key was served")
 	}
-	known.Failure(t, "revoked-node-key", served)
+	known.Limit(t, "revoked-node-key", served)
 }
 
 func TestARevocationClosesAnIdleConnectionToTheHTTPPort(t *testing.T) {

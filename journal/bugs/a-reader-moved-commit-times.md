@@ -16,7 +16,7 @@ Sealing timestamps would end the lead altogether, but 0.3's clients send theirs 
 
 **The last 0.5 s, for readers.** A reader reaches a range's log only by a transaction that writes nothing. No feed or backup has such a transaction, and its `CommitTime` is only promised to follow the writes that it saw, which its ranges' own timestamps ensure. So its driver now drops its `after`, which costs nothing. The first plan was to have holders refuse it until their clocks had caught up, which would have delayed honest readers for no gain. A driver of 0.3 still passes it on. `TestOnlyATransactionThatWritesFollowsItsCallersTimestamp` in `internal/gateway/transact` fails without the fix.
 
-**Open.** A caller that may write some key keeps the 0.5 s, as `writer-moves-commit-times`. `TestACallerCannotInventATimestamp` in `internal/base/clock` shows that such a timestamp is admitted.
+**Open.** A caller that may write some key keeps the 0.5 s, as `writer-moves-commit-times`. `TestACallersTimestampMayLeadByHalfASecondAtMost` in `internal/base/clock` shows that such a timestamp is admitted.
 
 **Believing no lead at all was tried.** Every script of the simulation and 24 seeds passed, with only 74 refusals, because nodes go by the median of their peers' clocks and nearly always agree. So the guess that a millisecond's skew would hold up writes was wrong.
 But with clocks at both ends of the allowed skew and one cut between regions, two nodes' medians were 0.5 s apart. A busy router's retries then always had a timestamp that was too new. A write was still waiting after 4.9 s, when the run ended, where the longest wait is now 260 ms.

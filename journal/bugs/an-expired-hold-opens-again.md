@@ -36,4 +36,4 @@ The disks and clocks are the same in both, and the capture must succeed in the s
 
 ## Tests
 
-`TestAHoldThatWasShownAsExpiredStaysSo`.
+`TestAHoldThatWasShownAsExpiredStaysSoUnlessThatCouldNotBeRecorded`.

@@ -24,7 +24,7 @@ That is `confirm-with-a-lower-epoch`. It loses nothing unless the confirmed disk
 
 Nor can the range put it right later, by starting another epoch when it hears of the higher one. It cannot tell whether that came before its own or after. If it came from a later `recover` that overlooked this range, the overlooked history would outrank the one that the operator chose.
 
-So the fix is not in the store. We tried it in the ledger, by letting a check cover only an equal epoch. That stopped the repeat in `TestAnEpochBelowThatOfTheLastCheckIsNoticed`.
+So the fix is not in the store. We tried it in the ledger, by letting a check cover only an equal epoch. That stopped the repeat in `TestOnlyAnEpochAboveThatOfTheLastCheckIsNoticed`.
 But an account's group and archive are in different ranges, with different epochs, and one number cannot equal both. `TestRepeatsAfterAnyRecoveryMakeEachPaymentOnce`, which takes 3 s, had not ended after 12. A call also failed after an ordinary change of lease.
 
 A check would have to keep the set of epochs that it saw, and a feed's cursor too. That is not a small change, for three reasons.

@@ -62,4 +62,4 @@ Three ways to narrow it were dropped on paper:
 
 The first was then built, with the answer 200 ms before the deadline. It lost no value, but reported success with one of three keys left. No test noticed that, so the marked one now fails for it, and the change was taken out.
 
-So it stays as `deadline-loses-deleted-values`, which `TestADeleteThatMeetsItsDeadlineLosesNoValue` shows.
+So it stays as `deadline-loses-deleted-values`, which `TestADeleteThatMeetsItsDeadlineSaysThatItHasLostValues` shows.

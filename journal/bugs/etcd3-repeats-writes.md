@@ -40,4 +40,4 @@ The nodes receive the same bytes at the same times in both: `PutRequest`, `Delet
 - Refusing `etcd3` by its user agent would refuse every program on grpc-js, including those that have turned retries off.
 - An ID in the call's metadata would work, but only for a client that is changed to send one. Such a client can already use a compare.
 
-So it stays as `etcd-repeats-apply-twice`. `TestAPutThatItsClientRepeatsAppliesOnce` shows it, and fails if the node adds a repeat of its own, or if a compare does not stop one.
+So it stays as `etcd-repeats-apply-twice`. `TestAPutThatItsClientRepeatsAppliesOnceOnlyWithACompare` shows it, and fails if the node adds a repeat of its own, or if a compare does not stop one.

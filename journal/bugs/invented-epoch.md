@@ -25,5 +25,5 @@ The guarantees assume that such an overlooked majority is not running. `TestACli
 **The tests.** `TestAnInventedRecoveryEpochStopsNoRange` sends invented epochs and forged seals to five nodes with TLS. `TestAClientThatHasSeenARecoveryStopsTheMajorityThatItOverlooked` kills the survivors before the
 overlooked nodes return, so that only the client can stop them.
 
-**The open half** is `overlooked-majority-serves-on`. `TestAClientThatKnowsAnEpochOnlyFromADescriptorStopsAReplicaInAnOlderOne` shows that such a client has no proof to send. It fails outright if the client does not name its epoch.
+**The open half** is `overlooked-majority-serves-on`. `TestAClientThatKnowsAnEpochOnlyFromADescriptorRefusesAnOlderReplicaAndCannotStopIt` shows that such a client has no proof to send. It fails outright if the client does not name its epoch.
 A majority that meets nobody from the new history cannot know of it at all, so no fix is possible for that. Sealing the epoch in each descriptor would close the rest, at a few hundred bytes for each route, and was not built.

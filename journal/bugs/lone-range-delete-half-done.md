@@ -29,4 +29,4 @@ The span is sent twice. Nothing was measured.
 
 A caller of plain gRPC still gets one step, with a resume key. No node can do better, since the Go clients of 0.2 and 0.3 send the same bytes when they want steps.
 The changelog was once narrowed to the Go client to fit that. It makes its first promise again, and the gap is `lone-delete-stops-partway`.
-`TestALoneDeleteIsAllOrNothing` in `rules/batch` shows it, and fails outright if no resume key tells of it, or if the delete stops partway when it is in both branches.
+`TestALoneDeleteStopsAndSaysWhere` in `rules/batch` shows it, and fails outright if no resume key tells of it, or if the delete stops partway when it is in both branches.

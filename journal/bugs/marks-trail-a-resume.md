@@ -9,4 +9,4 @@ In the simulation, with five seeds each, marks trailed by at most 5.8 s when a d
 
 An index of the history by span would shorten the wait for a narrow feed. It is [speed work that was weighed before](../change-feed.md), and sets no bound.
 
-**Test.** `TestTheMarksOfAResumedFeedAreNearThePresent` in the simulation, marked `marks-trail-a-resume`. It fails outright unless the promise holds again 2 s after a resume from 10 s ago.
+**Test.** `TestTheMarksOfAResumedFeedTrailUntilItHasCaughtUp` in the simulation, marked `marks-trail-a-resume`. It fails outright unless the promise holds again 2 s after a resume from 10 s ago.

@@ -44,4 +44,4 @@ The first test of the witness's write crashed both peers as the copy joined, and
 
 `TestAConfirmedCopyWaitsForASilentPeer` and `TestACopyWaitsUntilEachPeerHasSavedThatItSawIt` in `internal/store`. `proofmodel` now has moves and confirmations, and loses a write if a confirmed copy does without two witnesses.
 
-What remains is open as `originals-still-count`. `TestTheOriginalsOfMovedNodesAreNoMajority` shows the three originals. No test shows the other two cases.
+What remains is open as `originals-still-count`. `TestTheOriginalsOfMovedNodesServeUntilTheyMeetAPeer` shows the three originals. No test shows the other two cases.

@@ -10,4 +10,4 @@ Taking numbers at the vote would leave a gap at each abort, and make an account'
 
 Reading from a bare number skips the posts that take lost numbers, for the same reason: the number alone does not say which history it is of. Bookmarks do. The manual states both.
 
-**Test.** `TestARestoredLegHasTheNumberThatItHadInTheCluster` in `ops/backup/unfinished`. It fails outright unless the leg is restored once, and with no gap.
+**Test.** `TestARestoredLegTakesTheNextNumber` in `ops/backup/unfinished`. It fails outright unless the leg is restored once, and with no gap.

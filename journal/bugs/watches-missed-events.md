@@ -38,7 +38,7 @@ Later independent tests and readings, by a model, found these.
 Their tests are `TestATxnThatChangesNothingHasARevisionThatSkipsNoEventOfAComparedKey`, `TestAWatchAcrossGroupsReportsProgress`, `TestALargeDeleteDoesNotCancelAWatchThatWantsNoDeletes`, `TestManyResumedWatchesOfARangeThatIsDownDelayTheNextLittle` and `TestAWatchOfOneKeyThatExistsResumesWithNoHistory`.
 
 The first wait was 2 s, and is now 0.5 s, which allows for a lookup, a redirect and a read across 150 ms. It cannot go, since etcd's answer has the present revision and Go's client asks for nothing more until it has that answer.
-The price is that a range which takes 0.5 to 2 s gives its watch the earlier header. No event depends on that. The tests are `TestAResumedWatchOfARangeThatIsDownDelaysNoOther` and `TestAResumedWatchOfAFarRangeGetsThePresentRevision`.
+The price is that a range which takes 0.5 to 2 s gives its watch the earlier header. No event depends on that. The tests are `TestAResumedWatchOfARangeThatIsDownDelaysTheNextByHalfASecond` and `TestAResumedWatchOfAFarRangeGetsThePresentRevision`.
 The mark `resumed-watch-delays-the-next` was removed with that change, though the delay had only shrunk. It is back, and its test fails for a delay of over 0.5 s.
 
 ## What is open

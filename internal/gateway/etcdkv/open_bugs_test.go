@@ -15,7 +15,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
-func TestADeleteThatMeetsItsDeadlineLosesNoValue(t *testing.T) {
+func TestADeleteThatMeetsItsDeadlineSaysThatItHasLostValues(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
@@ -38,7 +38,7 @@ func TestADeleteThatMeetsItsDeadlineLosesNoValue(t *testing.T) {
 				t.Errorf("%v, and the call gave %v", bug, err)
 			}
 		}
-		known.Failure(t, "deadline-loses-deleted-values", bug)
+		known.Limit(t, "deadline-loses-deleted-values", bug)
 	})
 }
 
@@ -68,7 +68,7 @@ func TestAWatchCanStartFromAListAcrossRanges(t *testing.T) {
 	})
 }
 
-func TestAPutThatItsClientRepeatsAppliesOnce(t *testing.T) {
+func TestAPutThatItsClientRepeatsAppliesOnceOnlyWithACompare(t *testing.T) {
 	c, s := newFake(nil)
 	for range 2 {
 		if _, err := s.Put(t.Context(), &pb.PutRequest{Key: []byte("a"), Value: []byte("paid")}); err != nil {
@@ -88,7 +88,7 @@ func TestAPutThatItsClientRepeatsAppliesOnce(t *testing.T) {
 			t.Errorf("a put with a compare left version %d: %v", c.records["b"].Version, err)
 		}
 	}
-	known.Failure(t, "etcd-repeats-apply-twice", bug)
+	known.Limit(t, "etcd-repeats-apply-twice", bug)
 }
 
 func TestARangeAcrossTwoBusyRangesIsAnswered(t *testing.T) {

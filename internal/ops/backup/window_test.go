@@ -144,7 +144,7 @@ func TestACutIsNeverLateAcrossALeap(t *testing.T) {
 }
 
 // While no follower runs, the nodes' clocks are set back for a minute and then put right.
-func TestACutIsNotLateAfterClocksErredUnwatched(t *testing.T) {
+func TestACutFollowsTheMarksAfterClocksErredUnwatched(t *testing.T) {
 	before, after := backuplog.Mark{Time: 10e6, UnixMilli: 10_000}, backuplog.Mark{Time: 71e6, UnixMilli: 71_000}
 	var late error
 	switch cut := cutBetween(before, after, 70_000); {
@@ -153,7 +153,7 @@ func TestACutIsNotLateAfterClocksErredUnwatched(t *testing.T) {
 	case cut > 40e6:
 		late = fmt.Errorf("the clocks had reached second 40, and the cut is %d", cut)
 	}
-	known.Failure(t, "clocks-err-unwatched", late)
+	known.Limit(t, "clocks-err-unwatched", late)
 }
 
 func TestALateReadingIsNoLeap(t *testing.T) {

@@ -138,7 +138,7 @@ func TestOldEntriesListWholeGroupsOnceTheyHaveListedManyKeys(t *testing.T) {
 	}
 }
 
-func TestAKeyThatNoFailedOldEntryTouchesIsNeverLost(t *testing.T) {
+func TestPastItsLimitAFailedOldEntryLosesOnlyItsOwnGroup(t *testing.T) {
 	c := upgraded(t, loseOwnKey)[0]
 	c.w.targetsLost = maxTargetsLost
 	c.replay(request(nil, add(groupKey(0), 1), put("g}over", "")))
@@ -146,7 +146,7 @@ func TestAKeyThatNoFailedOldEntryTouchesIsNeverLost(t *testing.T) {
 	if c.lost(groupKey(1)) {
 		wrong = errors.New("a sound key of the same group is lost")
 	}
-	known.Failure(t, "damaged-first-release-loses-more", wrong)
+	known.Limit(t, "damaged-first-release-loses-more", wrong)
 	if c.lost("h") {
 		t.Errorf("a key of another group is lost: %v", c.Losses())
 	}

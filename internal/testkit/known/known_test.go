@@ -18,7 +18,35 @@ func TestAnExpectedFailureDoesNotFailTheTest(t *testing.T) {
 	}
 }
 
+// verdict notes whether it was failed.
+type verdict struct {
+	testing.TB
+	failed bool
+}
+
+func (v *verdict) Errorf(string, ...any) { v.failed = true }
+
+func TestALimitMustShow(t *testing.T) {
+	for _, err := range []error{nil, errors.New("it showed")} {
+		v := &verdict{TB: t}
+		if Limit(v, "example", err); v.failed != (err == nil) {
+			t.Errorf("with %v, the test failed: %t", err, v.failed)
+		}
+	}
+}
+
+const nameInTable = "(?m)^\\| `([a-z]+(?:-[a-z]+)+)` \\|"
+
 func TestTheKnownIssuesAreExactlyTheMarkedBugs(t *testing.T) {
+	expectListed(t, "Failure", map[string]string{"docs/known-issues.md": nameInTable, "README.md": "(?m)^- `([a-z-]+)`: "})
+}
+
+func TestTheStatedLimitsAreExactlyTheAssertedOnes(t *testing.T) {
+	expectListed(t, "Limit", map[string]string{"docs/guarantees.md": nameInTable})
+}
+
+// expectListed compares the names that tests give to a function of this package with those that a pattern finds in each page.
+func expectListed(t *testing.T, function string, pages map[string]string) {
 	root := os.DirFS("../../..")
 	names := func(path, pattern string, into map[string]bool) error {
 		text, err := fs.ReadFile(root, path)
@@ -35,9 +63,9 @@ func TestTheKnownIssuesAreExactlyTheMarkedBugs(t *testing.T) {
 		case err != nil || !strings.HasSuffix(path, "_test.go"):
 			return err
 		}
-		return names(path, `known\.Failure\(\w+, "([^"]+)"`, marked)
+		return names(path, `known\.`+function+`\(\w+, "([^"]+)"`, marked)
 	})
-	for page, pattern := range map[string]string{"docs/known-issues.md": "(?m)^\\| `([a-z-]+)` \\|", "README.md": "(?m)^- `([a-z-]+)`: "} {
+	for page, pattern := range pages {
 		listed := map[string]bool{}
 		if err := errors.Join(err, names(page, pattern, listed)); err != nil {
 			t.Fatal(err)

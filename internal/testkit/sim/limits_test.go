@@ -19,7 +19,7 @@ func words(t *testing.T, commands string) []string {
 	return s.said
 }
 
-func TestALiveMajorityServesThoughOneOfItHasRebooted(t *testing.T) {
+func TestALiveMajorityWaitsIfOneOfItHasRebooted(t *testing.T) {
 	t.Parallel()
 	said := words(t, "cluster machines=5; kill north; reboot west; lift; advance 10s; holder east/{00}; waiting east/{00}; start north; recover")
 	var err error
@@ -29,7 +29,7 @@ func TestALiveMajorityServesThoughOneOfItHasRebooted(t *testing.T) {
 			t.Errorf("%v, and not for want of proof: %s", err, said[1])
 		}
 	}
-	known.Failure(t, "waits-after-a-reboot", err)
+	known.Limit(t, "waits-after-a-reboot", err)
 	if said[2] != "every range is served in time" {
 		t.Errorf("once the other replicas are back, %s", said[2])
 	}

@@ -1,0 +1,36 @@
+# Which issues are limits
+
+The list of known issues had 61 rows, and mixed bugs that wait for work with cases that no work can remove. The second kind is now stated once, under [the guarantees](../docs/guarantees.md#limits), in the words that it had.
+Nothing about the product changed for those rows. Their tests used to log the behaviour, and now fail unless it shows, so a change to it cannot pass unseen. The journal's older entries still call them open.
+
+| Limit | Why it stays |
+|---|---|
+| `originals-still-count` | Three originals that reach no other peer see exactly what three restarted nodes do. [The entry](bugs/original-counts-after-a-confirmed-move.md), and below |
+| `overlooked-majority-serves-on` | A majority that meets nobody cannot learn of a recovery. [Sealed routes](bugs/invented-epoch.md) would only let some clients tell it sooner |
+| `confirm-with-a-lower-epoch` | [No number is sure to pass one that nobody present has heard of](bugs/confirm-goes-unseen.md) |
+| `waits-after-a-reboot` | [A restored disk looks like one that was not](proved-replicas.md) |
+| `archives-of-the-first-release` | [The two histories left the same bytes](bugs/lost-entries-that-add-up.md) |
+| `damaged-first-release-loses-more` | [The exact list would hold a node up for an hour](bugs/old-entry-loses-its-group.md). An index could lift that, but only for a crashed and damaged directory of 0.1, and the keys never read wrongly |
+| `restore-renumbers-open-legs` | [Numbers have no gaps, and the post that took the number is after the moment](bugs/receipts-after-a-restored-moment.md) |
+| `clocks-err-unwatched` | [The marks are those of right clocks](bugs/a-cut-before-a-leap-was-late.md). Nodes could log their own leaps, but not those of a time when they were down |
+| `unrecorded-expiry` | [A read that stores nothing leaves no trace](bugs/an-expired-hold-opens-again.md) |
+| `writer-moves-commit-times` | [An honest timestamp can lead by as much](bugs/a-reader-moved-commit-times.md). Seals would tell them apart, but callers of gRPC and of 0.4 send none |
+| `marks-trail-a-resume` | [A mark vouches for all that came before it](bugs/marks-trail-a-resume.md) |
+| `lone-delete-stops-partway` | [Callers that want steps send the same bytes](bugs/lone-range-delete-half-done.md), as the API's reference told them to |
+| `etcd-repeats-apply-twice` | [A repeat and a new write are the same bytes](bugs/etcd3-repeats-writes.md) |
+| `deadline-loses-deleted-values` | [The caller has gone, and the API has no way to ask again](bugs/etcd-drain-loses-values.md) |
+| `resumed-watch-delays-the-next` | [The answer needs the range, and the client sends nothing until it has it](bugs/watches-missed-events.md) |
+| `revoked-node-key`, `clients-know-no-revocations`, `restore-readmits-keys`, `caller-buries-its-delete` | [Somebody must decide without the news, or the log is bounded](bugs/what-a-revocation-cannot-reach.md) |
+| `slow-callers-hold-memory`, `slow-feeds-fill-a-share` | A bounded memory can be filled, and [gRPC gives a message back only with its connection](bugs/slow-feeds-ended-prompt-ones.md). See below |
+
+## Two more designs, weighed on paper
+
+**Markers that expire.** An original counts because its machine's marker still proves it. Let a marker prove nothing once its node has been stopped for a time T, and let a copy wait for T before it takes part. Then no original can count after its copy has.
+That is safe, and needs no new step of the operator. But a majority that had only been stopped for T would wait like a rebooted one, which breaks the promise of a lease within 10 s. A long T makes every move an outage of that length for its node. It trades a fault that takes three mistakes for one that takes none.
+
+**Slow callers that give way.** While others wait, cut every transfer that has held memory for some seconds, but for the oldest, so that slow callers cannot cut each other off for ever. The prompt caller of the test would then get its room.
+But a new caller is not known to be prompt until it has been given room, and a cut ends a whole connection, with the spared transfer on it. A refusal that can be retried would become an unknown outcome for a caller that was making progress.
+
+## What is still a known issue
+
+Rows that have a design stay in the list, however costly it is. Among them are `history-stays-behind`, `list-across-busy-ranges`, `watch-from-a-wide-list` and `backup-waits-out-an-outage`.
