@@ -51,7 +51,7 @@ func flowOf(a *attempt) flowKey {
 
 // flow is a heap of attempts with the oldest call first, so that a retry keeps its place.
 type flow struct {
-	attempts []*attempt
+	attempts []queued
 	key      flowKey
 	// turn is its place in the backlog's turns. The late ones have none, and their youngest call
 	// is first, since that has the most time left.
@@ -60,6 +60,12 @@ type flow struct {
 	taken int
 	// resting means that some of its calls may be.
 	resting bool
+}
+
+// queued is an attempt in a flow. It repeats its call's start, so that ordering a long flow reads no calls.
+type queued struct {
+	*attempt
+	started clock.Mono
 }
 
 // place is where a held attempt waits.
@@ -103,7 +109,7 @@ func (b *backlog) next(now clock.Mono) *attempt {
 	}
 	for b.turns.Len() > 0 {
 		f := b.turns.Front().Value.(*flow)
-		a := f.attempts[0]
+		a := f.attempts[0].attempt
 		if !a.call.late(needed, now) {
 			f.taken++
 			b.turns.MoveToBack(f.turn)
@@ -112,7 +118,7 @@ func (b *backlog) next(now clock.Mono) *attempt {
 		b.remove(a)
 		heap.Push(&b.late, a)
 	}
-	return b.late.attempts[0]
+	return b.late.attempts[0].attempt
 }
 
 // hopeless reports whether a new call's attempt should be refused, since its flow is full or would not
@@ -133,9 +139,9 @@ func (b *backlog) hopeless(a *attempt) bool {
 }
 
 // late reports whether c has too little time left to be worth a turn that another could use.
-// A call with a short timeout is late only once half of it has passed.
+// A call with a short timeout is late only once half of it has passed. One that younger calls have joined never is.
 func (c *call) late(needed time.Duration, now clock.Mono) bool {
-	return c.timeLeft(now) < min(needed, now.Sub(c.started))
+	return len(c.joiners) == 0 && c.timeLeft(now) < min(needed, now.Sub(c.started))
 }
 
 func (c *call) timeLeft(now clock.Mono) time.Duration {
@@ -152,7 +158,7 @@ func (f *flow) Less(i, j int) bool {
 	if f.turn == nil {
 		i, j = j, i
 	}
-	return f.attempts[i].call.started < f.attempts[j].call.started
+	return f.attempts[i].started < f.attempts[j].started
 }
 
 func (f *flow) Swap(i, j int) {
@@ -162,12 +168,12 @@ func (f *flow) Swap(i, j int) {
 
 func (f *flow) Push(x any) {
 	a := x.(*attempt)
-	a.place, f.attempts = place{f, len(f.attempts), f.taken}, append(f.attempts, a)
+	a.place, f.attempts = place{f, len(f.attempts), f.taken}, append(f.attempts, queued{a, a.call.started})
 }
 
 func (f *flow) Pop() any {
 	last := len(f.attempts) - 1
-	a := f.attempts[last]
-	f.attempts[last], f.attempts, a.place = nil, f.attempts[:last], place{}
+	a := f.attempts[last].attempt
+	f.attempts[last], f.attempts, a.place = queued{}, f.attempts[:last], place{}
 	return a
 }

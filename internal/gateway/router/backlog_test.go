@@ -28,7 +28,7 @@ func (n *scriptedNode) forbidCopies() {
 func (n *scriptedNode) swept() (swept, resting int) {
 	n.router.mu.Lock()
 	defer n.router.mu.Unlock()
-	return len(n.router.calls), len(n.router.resting)
+	return len(n.router.calls), n.router.resting.count
 }
 
 func TestKeyGroupsTakeTurns(t *testing.T) {

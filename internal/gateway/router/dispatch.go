@@ -18,7 +18,7 @@ const settling = 5 * time.Second
 
 // dispatch makes the next attempt of a call that has no current one.
 func (r *Router) dispatch(c *call, now clock.Mono) {
-	if c.oneHop {
+	if r.stir(c); c.oneHop {
 		r.dispatchHop(c, now)
 		return
 	}

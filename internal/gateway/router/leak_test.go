@@ -82,11 +82,11 @@ func holdingsOf(r *Router) holdings {
 	dest := r.destinations[1]
 	ws := &dest.windows
 	h := holdings{
-		Calls: len(r.calls) + len(r.resting), Pending: len(dest.pending), Queued: len(dest.queue),
+		Calls: len(r.calls) + r.resting.count + len(r.unsent), Pending: len(dest.pending), Queued: len(dest.queue),
 		Flying: ws.flying, Held: ws.held, Backlog: len(ws.own.backlog.flows) + ws.own.backlog.turns.Len() + ws.own.backlog.late.Len(), Windows: len(ws.others),
 		Lookups: len(r.spaces[api.Space_SPACE_USER].lookups), Sweeping: r.sweeper.due != 0,
 	}
-	for _, c := range slices.Concat(r.calls, r.resting) {
+	for _, c := range slices.Concat(r.calls, slices.Concat(r.resting.slots[:]...)) {
 		h.Joined += len(c.joiners)
 		h.Left += len(c.left)
 	}

@@ -1,60 +1,103 @@
 package router
 
 import (
-	"container/heap"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 )
 
-// A call that waits for room at a working node rests: sweeps leave it alone until its time is up, its
-// node falls silent or its flow's lease moves. A backlog then costs the router next to nothing.
+// A call that no node has been sent rests: sweeps leave it alone until its time is up, or until something
+// happens to its node, its flow's lease or the call that it has joined. A backlog then costs the router next to nothing.
 
-// longestRest bounds how late a resting call is found to have been cancelled.
-const longestRest = time.Second
+const (
+	// A pause under shortestRest, as in a failover, is not worth leaving the sweeps for.
+	shortestRest = 5 * sweepEvery
+	// longestRest bounds how late a resting call is found to have been cancelled.
+	longestRest = time.Second
+)
 
-// resting is a heap of calls, with the first that a sweep must look at on top.
-type resting []*call
+// roster has calls in no order.
+type roster []*call
 
-// enlist has sweeps look at c.
-func (r *Router) enlist(c *call) { c.index, r.calls = len(r.calls), append(r.calls, c) }
+func (l *roster) add(c *call) { c.roster, c.index, *l = l, len(*l), append(*l, c) }
 
-// delist takes c from the calls that are swept or from those that rest. The last of the former takes its place.
-func (r *Router) delist(c *call) {
-	if c.restsUntil != 0 {
-		heap.Remove(&r.resting, c.index)
-		c.restsUntil = 0
-		return
-	}
-	last := len(r.calls) - 1
-	r.calls[c.index] = r.calls[last]
-	r.calls[c.index].index = c.index
-	r.calls[last] = nil
-	r.calls = r.calls[:last]
+// remove puts the last call in c's place.
+func (l *roster) remove(c *call) {
+	calls, last := *l, len(*l)-1
+	calls[c.index] = calls[last]
+	calls[c.index].index = c.index
+	calls[last], *l, c.roster = nil, calls[:last], nil
 }
 
-// rest takes the call of a held attempt out of the sweeps. Its rests grow with its age.
-func (r *Router) rest(a *attempt, now clock.Mono) {
-	c := a.call
+// resting is a timing wheel of calls.
+type resting struct {
+	// slots has each call under the tick in which its rest ends. None of those is before next.
+	slots [longestRest/sweepEvery + 1]roster
+	next  tick
+	count int
+}
+
+// tick counts sweeps' intervals.
+type tick int64
+
+func tickOf(t clock.Mono) tick { return tick(t / clock.Mono(sweepEvery)) }
+
+func (w *resting) slot(t tick) *roster { return &w.slots[uint64(t)%uint64(len(w.slots))] }
+
+// delist takes c from the calls that are swept, or from those that rest.
+func (r *Router) delist(c *call) {
+	if c.roster != &r.calls {
+		r.resting.count--
+	}
+	c.roster.remove(c)
+}
+
+// restByAge returns how long c may go without a look. So a call gets only a few, however long it waits.
+func (c *call) restByAge(now clock.Mono) time.Duration { return min(now.Sub(c.started)/2, longestRest) }
+
+// rest takes c out of the sweeps until it is to wake, if it only waits.
+func (r *Router) rest(c *call, now clock.Mono) {
+	a, until := c.current, c.wake
+	switch {
+	case c.finished || c.relayed || until < now.Add(shortestRest):
+		return
+	case a == nil:
+		until = min(until, now.Add(c.restByAge(now)))
+	case a.stage != held || a.dest.suspect:
+		return
+	}
+	w := &r.resting
+	end := min(tickOf(min(until, now.Add(c.timeLeft(now)))), w.next+tick(len(w.slots))-1)
+	if end < w.next || end <= tickOf(now) {
+		return
+	}
+	if a != nil {
+		a.flow.resting, a.dest.windows.resting = true, true
+	}
 	r.delist(c)
-	c.restsUntil = min(max(c.wake, now.Add(min(now.Sub(c.started)/2, longestRest))), now.Add(min(c.timeLeft(now), longestRest)))
-	a.flow.resting, a.dest.windows.resting = true, true
-	heap.Push(&r.resting, c)
+	w.slot(end).add(c)
+	w.count++
 }
 
 // stir ends c's rest, if it has one.
 func (r *Router) stir(c *call) {
-	if c.restsUntil != 0 {
+	if c.roster != &r.calls {
 		r.delist(c)
-		r.enlist(c)
+		r.calls.add(c)
 	}
 }
 
-// stirDue ends the rests that are over.
+// stirDue ends the rests that are over within the tick that now is in.
 func (r *Router) stirDue(now clock.Mono) {
-	for len(r.resting) > 0 && r.resting[0].restsUntil <= now {
-		r.stir(r.resting[0])
+	w := &r.resting
+	for ; w.count > 0 && w.next <= tickOf(now); w.next++ {
+		slot := w.slot(w.next)
+		for _, c := range *slot {
+			r.calls.add(c)
+		}
+		w.count, *slot = w.count-len(*slot), nil
 	}
+	w.next = tickOf(now) + 1
 }
 
 // stirFlow follows the finding that a's range has another holder, to which all of its flow must go.
@@ -76,25 +119,4 @@ func (r *Router) stirAll(dest *destination) {
 			r.stir(a.call)
 		}
 	}
-}
-
-func (h resting) Len() int { return len(h) }
-
-func (h resting) Less(i, j int) bool { return h[i].restsUntil < h[j].restsUntil }
-
-func (h resting) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
-}
-
-func (h *resting) Push(x any) {
-	c := x.(*call)
-	c.index, *h = len(*h), append(*h, c)
-}
-
-func (h *resting) Pop() any {
-	last := len(*h) - 1
-	c := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return c
 }

@@ -43,8 +43,8 @@ type Router struct {
 	mu               sync.Mutex
 	spaces           map[api.Space]*directory
 	destinations     map[ranges.NodeID]*destination
-	destinationsKept int     // by the last forgetDeparted
-	calls            []*call // unfinished and not resting, in no order
+	destinationsKept int    // by the last forgetDeparted
+	calls            roster // unfinished and not resting
 	resting          resting
 	ended            *call // finished, with callbacks that unlock has yet to run
 	gateways         gateways
@@ -63,7 +63,7 @@ type Router struct {
 func New(cfg Config) *Router {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	r := &Router{
-		cfg: cfg, destinations: map[ranges.NodeID]*destination{}, ids: newIDSource(cfg.Host),
+		cfg: cfg, destinations: map[ranges.NodeID]*destination{}, ids: newIDSource(cfg.Host), unsent: unsentGets{},
 		spaces: map[api.Space]*directory{
 			api.Space_SPACE_USER:   newDirectory(),
 			api.Space_SPACE_SYSTEM: newDirectory(),
@@ -121,7 +121,7 @@ func (r *Router) start(c *call) {
 // begin takes up a new call.
 func (r *Router) begin(c *call, now clock.Mono) {
 	c.dir, c.id = r.spaces[c.req.Space], c.req.Id
-	r.enlist(c)
+	r.calls.add(c)
 	switch {
 	case c.err != nil:
 		r.refuse(c, api.Code_CODE_INVALID, c.err.Error())
@@ -129,7 +129,7 @@ func (r *Router) begin(c *call, now clock.Mono) {
 		r.fail(c, ErrClosed)
 	case c.ctx.Err() != nil:
 		r.fail(c, c.ctx.Err())
-	case len(r.calls)+len(r.resting) > maxCalls:
+	case len(r.calls)+r.resting.count > maxCalls:
 		r.refuse(c, api.Code_CODE_OVERLOADED, fmt.Sprintf("%d requests are already in flight", maxCalls))
 	default:
 		if !r.joinUnsent(c) {

@@ -2,6 +2,7 @@ package router
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -17,13 +18,22 @@ import (
 // A read joins only a call that has yet to be sent. Every answer to that call is then read after the joiner
 // began, which keeps the joiner linearizable.
 
-// unsentGets has recent calls that only get one key, by a hash of that key. A collision costs only a request.
-type unsentGets [64]*call
+// unsentGets has the calls that others may join, by a hash of their key. A collision costs only a request.
+type unsentGets map[uint64]*call
+
+// close lets no more calls join c.
+func (u unsentGets) close(c *call) {
+	if c.joinable {
+		c.joinable = false
+		delete(u, c.hash)
+	}
+}
 
 // sharing ties a call to those that share its request.
 type sharing struct {
-	// closed means that an attempt has been sent, so that no more calls may join.
-	closed bool
+	// joinable means that Router.unsent has it under hash. That ends once an attempt is sent.
+	joinable bool
+	hash     uint64
 	// joiners wait for this call's answer, and joined is the call that this one waits for.
 	joiners []*call
 	joined  *call
@@ -36,10 +46,12 @@ func (r *Router) joinUnsent(c *call) bool {
 	if !r.cfg.ShareGets || !isPlainGet(c.req) {
 		return false
 	}
-	slot := &r.unsent[xxhash.Sum64(c.shape.Key)%uint64(len(r.unsent))]
-	other := *slot
-	if other == nil || other.finished || other.closed || !bytes.Equal(other.shape.Key, c.shape.Key) || !sameKind(other.req.Batch, c.req.Batch) {
-		*slot = c
+	c.hash = xxhash.Sum64(c.shape.Key)
+	other := r.unsent[c.hash]
+	if other == nil {
+		r.unsent[c.hash], c.joinable = c, true
+	}
+	if other == nil || !bytes.Equal(other.shape.Key, c.shape.Key) || !sameKind(other.req.Batch, c.req.Batch) {
 		return false
 	}
 	if len(other.joiners) == cap(other.joiners) {
@@ -78,20 +90,32 @@ func isPlainGet(req *api.Request) bool {
 	return req.SizeVT() == within(batch)
 }
 
-// leaveSharing is part of finishing c. Its joiners get its result. If it has failed, each goes on by itself
-// from the next sweep, since the failure may be due to c's own context.
+// leaveSharing is part of finishing c. Its joiners get its result. If it has failed they go on from the next
+// sweep: each by itself after a refusal, and behind the youngest if it is c's own time that has ended.
 func (r *Router) leaveSharing(c *call) {
-	for _, joiner := range c.joiners {
-		switch joiner.joined = nil; {
-		case joiner.finished:
-		case c.resp != nil:
-			joiner.borrowed, c.borrowed = true, true
-			r.finish(joiner, c.resp, nil)
-		default:
-			joiner.fault, joiner.wake = c.fault, 0
+	r.unsent.close(c)
+	if c.joined = nil; len(c.joiners) == 0 {
+		return
+	}
+	waiting := slices.DeleteFunc(c.joiners, func(joiner *call) bool { return joiner.finished })
+	c.joiners = nil
+	if failure, _ := errors.AsType[*Error](c.err); len(waiting) > 0 && failure != nil && failure.Cause != nil {
+		last := len(waiting) - 1
+		heir := waiting[last]
+		heir.joiners, waiting = waiting[:last:last], waiting[last:]
+		for _, joiner := range heir.joiners {
+			joiner.joined = heir
 		}
 	}
-	c.joiners, c.joined = nil, nil
+	for _, joiner := range waiting {
+		if joiner.joined = nil; c.resp != nil {
+			joiner.borrowed, c.borrowed = true, true
+			r.finish(joiner, c.resp, nil)
+		} else {
+			joiner.fault, joiner.wake = c.fault, 0
+			r.stir(joiner)
+		}
+	}
 }
 
 // awaitedFault returns why c has no result so far, for a joiner that is giving up.

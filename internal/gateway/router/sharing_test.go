@@ -1,7 +1,9 @@
 package router
 
 import (
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
 )
@@ -22,4 +24,31 @@ func TestBalancesShareARequestOnlyWithBalances(t *testing.T) {
 	if got := copyOfGet(answer).Result.Results[0].Number; got != -7 {
 		t.Errorf("a joiner's balance is %d", got)
 	}
+}
+
+func TestReadsThatShareARequestRestAndOutliveItsCaller(t *testing.T) {
+	withScriptedNode(t, func(n *scriptedNode) {
+		n.forbidCopies()
+		n.router.cfg.ShareGets = true
+		n.read("a", "b")
+		sent := n.expect("at first", "a", "b")
+		n.start(time.Second, readOf("hot"))
+		var answered atomic.Int64
+		for range 100 {
+			n.router.Start(t.Context(), readOf("hot"), func(_ *api.Response, err error) {
+				if err == nil {
+					answered.Add(1)
+				}
+			})
+		}
+		time.Sleep(900 * time.Millisecond)
+		if swept, resting := n.swept(); resting != 101 {
+			t.Errorf("%d calls are swept and %d rest", swept, resting)
+		}
+		time.Sleep(200 * time.Millisecond)
+		n.answer(nil, sent...)
+		if n.answer(nil, n.expect("once the first caller has gone", "hot")...); answered.Load() != 100 {
+			t.Errorf("%d of the others were answered", answered.Load())
+		}
+	})
 }
