@@ -59,7 +59,7 @@ func (g *gateways) noteConnected(dest *destination) {
 // Unless Config.Region says otherwise, later ones are from the same region.
 func (r *Router) Enter(node ranges.NodeID) {
 	r.mu.Lock()
-	defer r.mu.Unlock()
+	defer r.unlock()
 	dest := r.destination(node)
 	r.gateways.region, r.gateways.current = cmp.Or(r.cfg.Region, dest.region), dest
 	r.gateways.noteConnected(dest)

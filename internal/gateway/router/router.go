@@ -46,7 +46,8 @@ type Router struct {
 	destinationsKept int    // by the last forgetDeparted
 	calls            roster // unfinished and not resting
 	resting          resting
-	ended            *call // finished, with callbacks that unlock has yet to run
+	ended            *call          // finished, with callbacks that unlock has yet to run
+	roused           []*destination // with goroutines that unlock has yet to wake
 	gateways         gateways
 	lastTag          uint64
 	ids              idSource
@@ -150,11 +151,18 @@ func (r *Router) Close() {
 	}
 }
 
-// unlock releases mu, and then tells the callers whose calls have finished.
+// unlock releases mu, and then wakes the streams that have something to send, and tells the callers
+// whose calls have finished. Waking a goroutine can take a system call, behind which everybody would queue.
 func (r *Router) unlock() {
-	c := r.ended
-	r.ended = nil
+	c, roused := r.ended, append(make([]*destination, 0, 16), r.roused...)
+	for _, dest := range roused {
+		dest.roused = false
+	}
+	r.ended, r.roused = nil, r.roused[:0]
 	r.mu.Unlock()
+	for _, dest := range roused {
+		dest.signal()
+	}
 	for c != nil {
 		next := c.nextEnded
 		c.nextEnded = nil
