@@ -40,7 +40,7 @@ func (s *senders) open(limit int, start func(job)) {
 	s.limit, s.start, s.flows, s.freed.L = limit, start, map[flow]backlog{}, &s.mu
 }
 
-// submit blocks only while limit jobs are running. One goroutine may call it.
+// submit blocks only while limit jobs are running.
 func (s *senders) submit(j job) {
 	s.inFlight.Add(1)
 	s.mu.Lock()
