@@ -67,6 +67,8 @@ type comparison struct {
 	leaderState *replicas.LeaderState
 	at          replica.Position
 	own         *summing
+	// behind has the followers that were still to be sent at, and so may soon have a checksum to give.
+	behind []ranges.ReplicaID
 	// answers has this replica's first.
 	answers []answer
 	askedAt clock.Mono
@@ -86,6 +88,13 @@ func (r *Upkeep) compare(c comparison, with []ranges.Replica) {
 	for _, member := range with {
 		if member.ID != r.Self {
 			c.answers = append(c.answers, answer{replica: member})
+		}
+	}
+	if c.leaderState != nil {
+		for _, f := range r.FollowerStates() {
+			if f.Match < c.at.Index && !f.NeedsSnapshot {
+				c.behind = append(c.behind, f.Replica)
+			}
 		}
 	}
 	r.service.comparisons = append(r.service.comparisons, &c)
@@ -116,7 +125,7 @@ func (c *comparison) advance() {
 		switch a := &c.answers[i]; {
 		case a.finding != unanswered:
 		case !s.peers.Reaches(a.replica.Node):
-			a.finding = unable
+			a.finding = unreached
 		case overdue:
 			r.Correspondent(a.replica).Send(peer.AskSumTopic, c.at.Index, wire.AppendBool(wire.Append(nil, c.at.Term), c.paced))
 			fallthrough
@@ -142,8 +151,17 @@ func (c *comparison) countAlike(sum state.Sum, votersOnly bool) (n int) {
 	return n
 }
 
-// alone reports whether no other replica can have a checksum to give.
+// alone reports whether no other replica can have a checksum to give. A leader is of no use without a majority, so it
+// waits to hear that from one, in which those that were not asked count. Otherwise a moment's silence would vouch for it.
 func (c *comparison) alone() bool {
+	heard := func(member ranges.Replica) bool {
+		return !slices.ContainsFunc(c.answers, func(a answer) bool {
+			return a.replica.ID == member.ID && (a.finding == unreached || slices.Contains(c.behind, member.ID))
+		})
+	}
+	if c.leaderState != nil && !c.replica.State.Desc.Majority(heard) {
+		return false
+	}
 	// One that had passed the entry can give one at a later entry, if this replica gets there.
 	movedOn := c.replica.Group.Committed().Index > c.at.Index
 	return !slices.ContainsFunc(c.answers[1:], func(a answer) bool { return a.finding == summed || a.finding == passed && movedOn })

@@ -8,8 +8,8 @@
 //
 // Before a snapshot is sent, the sender and a second replica each compute a checksum of the range at
 // the same entry. If they differ, all the others are asked, and one match is enough. If no other
-// replica in reach has a sound copy, the snapshot goes unchecked. A replica that differs from three
-// voters that agree counts as damaged.
+// replica in reach has a sound copy, the snapshot goes unchecked, but a leader must first have heard
+// that from a majority. A replica that differs from three voters that agree counts as damaged.
 //
 // # Limits
 //

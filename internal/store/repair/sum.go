@@ -31,6 +31,8 @@ const (
 	unable
 	// passed means that it had already applied a later entry.
 	passed
+	// unreached is never sent. It means that the replica's node was silent.
+	unreached
 )
 
 // summing is the checksum of a local replica at one entry, while it is computed.
