@@ -349,7 +349,6 @@ type LedgerOp struct {
 	//	*LedgerOp_Entries
 	//	*LedgerOp_Whole
 	//	*LedgerOp_Leg
-	//	*LedgerOp_Legs
 	Call isLedgerOp_Call `protobuf_oneof:"call"`
 	// How long the caller will wait, if a node has to make further requests for the call. The default is 15 s.
 	TimeoutMillis uint32 `protobuf:"varint,6,opt,name=timeout_millis,json=timeoutMillis,proto3" json:"timeout_millis,omitempty"`
@@ -446,15 +445,6 @@ func (x *LedgerOp) GetLeg() *LegOp {
 	return nil
 }
 
-func (x *LedgerOp) GetLegs() *Legs {
-	if x != nil {
-		if x, ok := x.Call.(*LedgerOp_Legs); ok {
-			return x.Legs
-		}
-	}
-	return nil
-}
-
 func (x *LedgerOp) GetTimeoutMillis() uint32 {
 	if x != nil {
 		return x.TimeoutMillis
@@ -491,11 +481,6 @@ type LedgerOp_Leg struct {
 	Leg *LegOp `protobuf:"bytes,7,opt,name=leg,proto3,oneof"`
 }
 
-type LedgerOp_Legs struct {
-	// The result is in OpResult.transaction. Only nodes send it.
-	Legs *Legs `protobuf:"bytes,8,opt,name=legs,proto3,oneof"`
-}
-
 func (*LedgerOp_Posts) isLedgerOp_Call() {}
 
 func (*LedgerOp_Balance) isLedgerOp_Call() {}
@@ -505,8 +490,6 @@ func (*LedgerOp_Entries) isLedgerOp_Call() {}
 func (*LedgerOp_Whole) isLedgerOp_Call() {}
 
 func (*LedgerOp_Leg) isLedgerOp_Call() {}
-
-func (*LedgerOp_Legs) isLedgerOp_Call() {}
 
 type ReadBalance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -990,53 +973,6 @@ func (x *LegTerms) GetDay() int64 {
 	return 0
 }
 
-// Legs posts all the legs of a transfer in one write, or none. The result has not committed
-// if one of them could not vote yes at once, or is in another range.
-type Legs struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Each is a LegOp, and the first is in LedgerOp.account.
-	Legs          []*LedgerOp `protobuf:"bytes,1,rep,name=legs,proto3" json:"legs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Legs) Reset() {
-	*x = Legs{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Legs) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Legs) ProtoMessage() {}
-
-func (x *Legs) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Legs.ProtoReflect.Descriptor instead.
-func (*Legs) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *Legs) GetLegs() []*LedgerOp {
-	if x != nil {
-		return x.Legs
-	}
-	return nil
-}
-
 // Upkeep is sent by whoever looks after the account beyond its key group, and says what that has found.
 // Its sender also has the account archived as it grows.
 type Upkeep struct {
@@ -1052,7 +988,7 @@ type Upkeep struct {
 
 func (x *Upkeep) Reset() {
 	*x = Upkeep{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1000,7 @@ func (x *Upkeep) String() string {
 func (*Upkeep) ProtoMessage() {}
 
 func (x *Upkeep) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1013,7 @@ func (x *Upkeep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upkeep.ProtoReflect.Descriptor instead.
 func (*Upkeep) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Upkeep) GetCopied() int64 {
@@ -1124,7 +1060,7 @@ type Posted struct {
 
 func (x *Posted) Reset() {
 	*x = Posted{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1072,7 @@ func (x *Posted) String() string {
 func (*Posted) ProtoMessage() {}
 
 func (x *Posted) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1085,7 @@ func (x *Posted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Posted.ProtoReflect.Descriptor instead.
 func (*Posted) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Posted) GetAnswers() []*FirstAnswer {
@@ -1232,7 +1168,7 @@ type FirstAnswer struct {
 
 func (x *FirstAnswer) Reset() {
 	*x = FirstAnswer{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1180,7 @@ func (x *FirstAnswer) String() string {
 func (*FirstAnswer) ProtoMessage() {}
 
 func (x *FirstAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1193,7 @@ func (x *FirstAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstAnswer.ProtoReflect.Descriptor instead.
 func (*FirstAnswer) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FirstAnswer) GetVerdict() Verdict {
@@ -1324,7 +1260,7 @@ type LedgerCall struct {
 
 func (x *LedgerCall) Reset() {
 	*x = LedgerCall{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1336,7 +1272,7 @@ func (x *LedgerCall) String() string {
 func (*LedgerCall) ProtoMessage() {}
 
 func (x *LedgerCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1349,7 +1285,7 @@ func (x *LedgerCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCall.ProtoReflect.Descriptor instead.
 func (*LedgerCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LedgerCall) GetCall() isLedgerCall_Call {
@@ -1511,7 +1447,7 @@ type NoArguments struct {
 
 func (x *NoArguments) Reset() {
 	*x = NoArguments{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1459,7 @@ func (x *NoArguments) String() string {
 func (*NoArguments) ProtoMessage() {}
 
 func (x *NoArguments) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1472,7 @@ func (x *NoArguments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoArguments.ProtoReflect.Descriptor instead.
 func (*NoArguments) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{11}
 }
 
 type TransferCall struct {
@@ -1554,7 +1490,7 @@ type TransferCall struct {
 
 func (x *TransferCall) Reset() {
 	*x = TransferCall{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1566,7 +1502,7 @@ func (x *TransferCall) String() string {
 func (*TransferCall) ProtoMessage() {}
 
 func (x *TransferCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1579,7 +1515,7 @@ func (x *TransferCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferCall.ProtoReflect.Descriptor instead.
 func (*TransferCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *TransferCall) GetId() []byte {
@@ -1632,7 +1568,7 @@ type LegCall struct {
 
 func (x *LegCall) Reset() {
 	*x = LegCall{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1580,7 @@ func (x *LegCall) String() string {
 func (*LegCall) ProtoMessage() {}
 
 func (x *LegCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1593,7 @@ func (x *LegCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegCall.ProtoReflect.Descriptor instead.
 func (*LegCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{14}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LegCall) GetAccount() []byte {
@@ -1699,7 +1635,7 @@ type AccountHint struct {
 
 func (x *AccountHint) Reset() {
 	*x = AccountHint{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1711,7 +1647,7 @@ func (x *AccountHint) String() string {
 func (*AccountHint) ProtoMessage() {}
 
 func (x *AccountHint) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1724,7 +1660,7 @@ func (x *AccountHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountHint.ProtoReflect.Descriptor instead.
 func (*AccountHint) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{15}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AccountHint) GetCurrency() string {
@@ -1753,7 +1689,7 @@ type OlderCall struct {
 
 func (x *OlderCall) Reset() {
 	*x = OlderCall{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1701,7 @@ func (x *OlderCall) String() string {
 func (*OlderCall) ProtoMessage() {}
 
 func (x *OlderCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1714,7 @@ func (x *OlderCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OlderCall.ProtoReflect.Descriptor instead.
 func (*OlderCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{16}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OlderCall) GetLast() int64 {
@@ -1814,7 +1750,7 @@ type StatementCall struct {
 
 func (x *StatementCall) Reset() {
 	*x = StatementCall{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1826,7 +1762,7 @@ func (x *StatementCall) String() string {
 func (*StatementCall) ProtoMessage() {}
 
 func (x *StatementCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1839,7 +1775,7 @@ func (x *StatementCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementCall.ProtoReflect.Descriptor instead.
 func (*StatementCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{17}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StatementCall) GetAfter() *Bookmark {
@@ -1876,7 +1812,7 @@ type Bookmark struct {
 
 func (x *Bookmark) Reset() {
 	*x = Bookmark{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1824,7 @@ func (x *Bookmark) String() string {
 func (*Bookmark) ProtoMessage() {}
 
 func (x *Bookmark) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1837,7 @@ func (x *Bookmark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bookmark.ProtoReflect.Descriptor instead.
 func (*Bookmark) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{18}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Bookmark) GetFirst() int64 {
@@ -1943,7 +1879,7 @@ type PeriodCall struct {
 
 func (x *PeriodCall) Reset() {
 	*x = PeriodCall{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1955,7 +1891,7 @@ func (x *PeriodCall) String() string {
 func (*PeriodCall) ProtoMessage() {}
 
 func (x *PeriodCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1968,7 +1904,7 @@ func (x *PeriodCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodCall.ProtoReflect.Descriptor instead.
 func (*PeriodCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{19}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PeriodCall) GetFrom() int64 {
@@ -2009,7 +1945,7 @@ type LedgerReply struct {
 
 func (x *LedgerReply) Reset() {
 	*x = LedgerReply{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +1957,7 @@ func (x *LedgerReply) String() string {
 func (*LedgerReply) ProtoMessage() {}
 
 func (x *LedgerReply) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +1970,7 @@ func (x *LedgerReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerReply.ProtoReflect.Descriptor instead.
 func (*LedgerReply) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{20}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LedgerReply) GetFailure() string {
@@ -2125,7 +2061,7 @@ type EntryLine struct {
 
 func (x *EntryLine) Reset() {
 	*x = EntryLine{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[21]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2137,7 +2073,7 @@ func (x *EntryLine) String() string {
 func (*EntryLine) ProtoMessage() {}
 
 func (x *EntryLine) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[21]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2150,7 +2086,7 @@ func (x *EntryLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryLine.ProtoReflect.Descriptor instead.
 func (*EntryLine) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{21}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EntryLine) GetSeq() int64 {
@@ -2220,15 +2156,14 @@ var File_leasekeeper_v1_ledger_op_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\n" +
-	"\x1eleasekeeper/v1/ledger_op.proto\x12\x0eleasekeeper.v1\x1a\x1bleasekeeper/v1/ledger.proto\"\xff\x02\n" +
+	"\x1eleasekeeper/v1/ledger_op.proto\x12\x0eleasekeeper.v1\x1a\x1bleasekeeper/v1/ledger.proto\"\xd3\x02\n" +
 	"\bLedgerOp\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12-\n" +
 	"\x05posts\x18\x02 \x01(\v2\x15.leasekeeper.v1.PostsH\x00R\x05posts\x127\n" +
 	"\abalance\x18\x03 \x01(\v2\x1b.leasekeeper.v1.ReadBalanceH\x00R\abalance\x127\n" +
 	"\aentries\x18\x04 \x01(\v2\x1b.leasekeeper.v1.ReadEntriesH\x00R\aentries\x122\n" +
 	"\x05whole\x18\x05 \x01(\v2\x1a.leasekeeper.v1.LedgerCallH\x00R\x05whole\x12)\n" +
-	"\x03leg\x18\a \x01(\v2\x15.leasekeeper.v1.LegOpH\x00R\x03leg\x12*\n" +
-	"\x04legs\x18\b \x01(\v2\x14.leasekeeper.v1.LegsH\x00R\x04legs\x12%\n" +
+	"\x03leg\x18\a \x01(\v2\x15.leasekeeper.v1.LegOpH\x00R\x03leg\x12%\n" +
 	"\x0etimeout_millis\x18\x06 \x01(\rR\rtimeoutMillisB\x06\n" +
 	"\x04call\"\r\n" +
 	"\vReadBalance\"M\n" +
@@ -2274,9 +2209,7 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x04held\x18\x03 \x01(\x03R\x04held\x12,\n" +
 	"\x12expires_unix_milli\x18\x04 \x01(\x03R\x10expiresUnixMilli\x12\x10\n" +
 	"\x03day\x18\x05 \x01(\x03R\x03dayB\b\n" +
-	"\x06_floor\"4\n" +
-	"\x04Legs\x12,\n" +
-	"\x04legs\x18\x01 \x03(\v2\x18.leasekeeper.v1.LedgerOpR\x04legs\"w\n" +
+	"\x06_floor\"w\n" +
 	"\x06Upkeep\x12\x16\n" +
 	"\x06copied\x18\x01 \x01(\x03R\x06copied\x12\x18\n" +
 	"\achecked\x18\x02 \x01(\x03R\achecked\x12;\n" +
@@ -2419,7 +2352,7 @@ func file_leasekeeper_v1_ledger_op_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_ledger_op_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_leasekeeper_v1_ledger_op_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_leasekeeper_v1_ledger_op_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_leasekeeper_v1_ledger_op_proto_goTypes = []any{
 	(LedgerSupport)(0),    // 0: leasekeeper.v1.LedgerSupport
 	(HoldTrace)(0),        // 1: leasekeeper.v1.HoldTrace
@@ -2433,62 +2366,59 @@ var file_leasekeeper_v1_ledger_op_proto_goTypes = []any{
 	(*Post)(nil),          // 9: leasekeeper.v1.Post
 	(*LegOp)(nil),         // 10: leasekeeper.v1.LegOp
 	(*LegTerms)(nil),      // 11: leasekeeper.v1.LegTerms
-	(*Legs)(nil),          // 12: leasekeeper.v1.Legs
-	(*Upkeep)(nil),        // 13: leasekeeper.v1.Upkeep
-	(*Posted)(nil),        // 14: leasekeeper.v1.Posted
-	(*FirstAnswer)(nil),   // 15: leasekeeper.v1.FirstAnswer
-	(*LedgerCall)(nil),    // 16: leasekeeper.v1.LedgerCall
-	(*NoArguments)(nil),   // 17: leasekeeper.v1.NoArguments
-	(*TransferCall)(nil),  // 18: leasekeeper.v1.TransferCall
-	(*LegCall)(nil),       // 19: leasekeeper.v1.LegCall
-	(*AccountHint)(nil),   // 20: leasekeeper.v1.AccountHint
-	(*OlderCall)(nil),     // 21: leasekeeper.v1.OlderCall
-	(*StatementCall)(nil), // 22: leasekeeper.v1.StatementCall
-	(*Bookmark)(nil),      // 23: leasekeeper.v1.Bookmark
-	(*PeriodCall)(nil),    // 24: leasekeeper.v1.PeriodCall
-	(*LedgerReply)(nil),   // 25: leasekeeper.v1.LedgerReply
-	(*EntryLine)(nil),     // 26: leasekeeper.v1.EntryLine
-	(*Account)(nil),       // 27: leasekeeper.v1.Account
+	(*Upkeep)(nil),        // 12: leasekeeper.v1.Upkeep
+	(*Posted)(nil),        // 13: leasekeeper.v1.Posted
+	(*FirstAnswer)(nil),   // 14: leasekeeper.v1.FirstAnswer
+	(*LedgerCall)(nil),    // 15: leasekeeper.v1.LedgerCall
+	(*NoArguments)(nil),   // 16: leasekeeper.v1.NoArguments
+	(*TransferCall)(nil),  // 17: leasekeeper.v1.TransferCall
+	(*LegCall)(nil),       // 18: leasekeeper.v1.LegCall
+	(*AccountHint)(nil),   // 19: leasekeeper.v1.AccountHint
+	(*OlderCall)(nil),     // 20: leasekeeper.v1.OlderCall
+	(*StatementCall)(nil), // 21: leasekeeper.v1.StatementCall
+	(*Bookmark)(nil),      // 22: leasekeeper.v1.Bookmark
+	(*PeriodCall)(nil),    // 23: leasekeeper.v1.PeriodCall
+	(*LedgerReply)(nil),   // 24: leasekeeper.v1.LedgerReply
+	(*EntryLine)(nil),     // 25: leasekeeper.v1.EntryLine
+	(*Account)(nil),       // 26: leasekeeper.v1.Account
 }
 var file_leasekeeper_v1_ledger_op_proto_depIdxs = []int32{
 	8,  // 0: leasekeeper.v1.LedgerOp.posts:type_name -> leasekeeper.v1.Posts
 	6,  // 1: leasekeeper.v1.LedgerOp.balance:type_name -> leasekeeper.v1.ReadBalance
 	7,  // 2: leasekeeper.v1.LedgerOp.entries:type_name -> leasekeeper.v1.ReadEntries
-	16, // 3: leasekeeper.v1.LedgerOp.whole:type_name -> leasekeeper.v1.LedgerCall
+	15, // 3: leasekeeper.v1.LedgerOp.whole:type_name -> leasekeeper.v1.LedgerCall
 	10, // 4: leasekeeper.v1.LedgerOp.leg:type_name -> leasekeeper.v1.LegOp
-	12, // 5: leasekeeper.v1.LedgerOp.legs:type_name -> leasekeeper.v1.Legs
-	9,  // 6: leasekeeper.v1.Posts.posts:type_name -> leasekeeper.v1.Post
-	13, // 7: leasekeeper.v1.Posts.upkeep:type_name -> leasekeeper.v1.Upkeep
-	9,  // 8: leasekeeper.v1.LegOp.post:type_name -> leasekeeper.v1.Post
-	13, // 9: leasekeeper.v1.LegOp.upkeep:type_name -> leasekeeper.v1.Upkeep
-	1,  // 10: leasekeeper.v1.LegOp.hold_trace:type_name -> leasekeeper.v1.HoldTrace
-	3,  // 11: leasekeeper.v1.LegOp.refusal:type_name -> leasekeeper.v1.Verdict
-	11, // 12: leasekeeper.v1.LegOp.terms:type_name -> leasekeeper.v1.LegTerms
-	5,  // 13: leasekeeper.v1.Legs.legs:type_name -> leasekeeper.v1.LedgerOp
-	2,  // 14: leasekeeper.v1.Upkeep.holds_ended:type_name -> leasekeeper.v1.HoldsEnded
-	15, // 15: leasekeeper.v1.Posted.answers:type_name -> leasekeeper.v1.FirstAnswer
-	4,  // 16: leasekeeper.v1.Posted.obstacle:type_name -> leasekeeper.v1.Obstacle
-	11, // 17: leasekeeper.v1.Posted.terms:type_name -> leasekeeper.v1.LegTerms
-	3,  // 18: leasekeeper.v1.FirstAnswer.verdict:type_name -> leasekeeper.v1.Verdict
-	18, // 19: leasekeeper.v1.LedgerCall.transfer:type_name -> leasekeeper.v1.TransferCall
-	17, // 20: leasekeeper.v1.LedgerCall.close:type_name -> leasekeeper.v1.NoArguments
-	17, // 21: leasekeeper.v1.LedgerCall.state:type_name -> leasekeeper.v1.NoArguments
-	21, // 22: leasekeeper.v1.LedgerCall.older:type_name -> leasekeeper.v1.OlderCall
-	22, // 23: leasekeeper.v1.LedgerCall.statement:type_name -> leasekeeper.v1.StatementCall
-	24, // 24: leasekeeper.v1.LedgerCall.period:type_name -> leasekeeper.v1.PeriodCall
-	19, // 25: leasekeeper.v1.TransferCall.legs:type_name -> leasekeeper.v1.LegCall
-	20, // 26: leasekeeper.v1.LegCall.hint:type_name -> leasekeeper.v1.AccountHint
-	23, // 27: leasekeeper.v1.StatementCall.after:type_name -> leasekeeper.v1.Bookmark
-	15, // 28: leasekeeper.v1.LedgerReply.receipts:type_name -> leasekeeper.v1.FirstAnswer
-	20, // 29: leasekeeper.v1.LedgerReply.hints:type_name -> leasekeeper.v1.AccountHint
-	27, // 30: leasekeeper.v1.LedgerReply.account:type_name -> leasekeeper.v1.Account
-	26, // 31: leasekeeper.v1.LedgerReply.entries:type_name -> leasekeeper.v1.EntryLine
-	23, // 32: leasekeeper.v1.LedgerReply.bookmark:type_name -> leasekeeper.v1.Bookmark
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	9,  // 5: leasekeeper.v1.Posts.posts:type_name -> leasekeeper.v1.Post
+	12, // 6: leasekeeper.v1.Posts.upkeep:type_name -> leasekeeper.v1.Upkeep
+	9,  // 7: leasekeeper.v1.LegOp.post:type_name -> leasekeeper.v1.Post
+	12, // 8: leasekeeper.v1.LegOp.upkeep:type_name -> leasekeeper.v1.Upkeep
+	1,  // 9: leasekeeper.v1.LegOp.hold_trace:type_name -> leasekeeper.v1.HoldTrace
+	3,  // 10: leasekeeper.v1.LegOp.refusal:type_name -> leasekeeper.v1.Verdict
+	11, // 11: leasekeeper.v1.LegOp.terms:type_name -> leasekeeper.v1.LegTerms
+	2,  // 12: leasekeeper.v1.Upkeep.holds_ended:type_name -> leasekeeper.v1.HoldsEnded
+	14, // 13: leasekeeper.v1.Posted.answers:type_name -> leasekeeper.v1.FirstAnswer
+	4,  // 14: leasekeeper.v1.Posted.obstacle:type_name -> leasekeeper.v1.Obstacle
+	11, // 15: leasekeeper.v1.Posted.terms:type_name -> leasekeeper.v1.LegTerms
+	3,  // 16: leasekeeper.v1.FirstAnswer.verdict:type_name -> leasekeeper.v1.Verdict
+	17, // 17: leasekeeper.v1.LedgerCall.transfer:type_name -> leasekeeper.v1.TransferCall
+	16, // 18: leasekeeper.v1.LedgerCall.close:type_name -> leasekeeper.v1.NoArguments
+	16, // 19: leasekeeper.v1.LedgerCall.state:type_name -> leasekeeper.v1.NoArguments
+	20, // 20: leasekeeper.v1.LedgerCall.older:type_name -> leasekeeper.v1.OlderCall
+	21, // 21: leasekeeper.v1.LedgerCall.statement:type_name -> leasekeeper.v1.StatementCall
+	23, // 22: leasekeeper.v1.LedgerCall.period:type_name -> leasekeeper.v1.PeriodCall
+	18, // 23: leasekeeper.v1.TransferCall.legs:type_name -> leasekeeper.v1.LegCall
+	19, // 24: leasekeeper.v1.LegCall.hint:type_name -> leasekeeper.v1.AccountHint
+	22, // 25: leasekeeper.v1.StatementCall.after:type_name -> leasekeeper.v1.Bookmark
+	14, // 26: leasekeeper.v1.LedgerReply.receipts:type_name -> leasekeeper.v1.FirstAnswer
+	19, // 27: leasekeeper.v1.LedgerReply.hints:type_name -> leasekeeper.v1.AccountHint
+	26, // 28: leasekeeper.v1.LedgerReply.account:type_name -> leasekeeper.v1.Account
+	25, // 29: leasekeeper.v1.LedgerReply.entries:type_name -> leasekeeper.v1.EntryLine
+	22, // 30: leasekeeper.v1.LedgerReply.bookmark:type_name -> leasekeeper.v1.Bookmark
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_op_proto_init() }
@@ -2503,11 +2433,10 @@ func file_leasekeeper_v1_ledger_op_proto_init() {
 		(*LedgerOp_Entries)(nil),
 		(*LedgerOp_Whole)(nil),
 		(*LedgerOp_Leg)(nil),
-		(*LedgerOp_Legs)(nil),
 	}
 	file_leasekeeper_v1_ledger_op_proto_msgTypes[4].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_op_proto_msgTypes[6].OneofWrappers = []any{}
-	file_leasekeeper_v1_ledger_op_proto_msgTypes[11].OneofWrappers = []any{
+	file_leasekeeper_v1_ledger_op_proto_msgTypes[10].OneofWrappers = []any{
 		(*LedgerCall_Transfer)(nil),
 		(*LedgerCall_Void)(nil),
 		(*LedgerCall_Open)(nil),
@@ -2518,15 +2447,15 @@ func file_leasekeeper_v1_ledger_op_proto_init() {
 		(*LedgerCall_Statement)(nil),
 		(*LedgerCall_Period)(nil),
 	}
-	file_leasekeeper_v1_ledger_op_proto_msgTypes[14].OneofWrappers = []any{}
-	file_leasekeeper_v1_ledger_op_proto_msgTypes[21].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_op_proto_msgTypes[13].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_op_proto_msgTypes[20].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_ledger_op_proto_rawDesc), len(file_leasekeeper_v1_ledger_op_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   22,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,7 +9,6 @@ package transact
 import (
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -22,12 +21,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
 
-const (
-	// StepTimeout is how long Config.Send should go on trying. It outlasts a failover.
-	StepTimeout = 3 * time.Second
-	// maxForgotten bounds the records that one step forgets.
-	maxForgotten = 1024
-)
+// StepTimeout is how long Config.Send should go on trying. It outlasts a failover.
+const StepTimeout = 3 * time.Second
 
 // Config connects a Driver to its node.
 type Config struct {
@@ -61,13 +56,8 @@ type Driver struct {
 	adopted map[identity]struct{}
 	// running has the transactions whose callers have yet to be answered.
 	running map[copyKey][]func(*api.Response)
-	// forgets has a step for each group with records to forget, and forgetting finds it.
-	forgets    []*api.Step
-	forgetting map[string]*api.Step
-	// resolvedBy is at least the timestamp of every resolution of those transactions. Records are
-	// forgotten above it, or a restore to some moment could have an open part and no sign of its commit.
-	resolvedBy int64
-	intake     intake
+	forgets forgets
+	intake  intake
 	// large has the runs that the driver vouches for.
 	large []*run
 	// epochs has the recovery epochs that the driver has heard of.
@@ -83,7 +73,7 @@ type identity struct {
 // New returns a driver, whose Flush the caller must call a few times a second.
 func New(cfg Config) *Driver {
 	return &Driver{
-		cfg: cfg, running: map[copyKey][]func(*api.Response){}, adopted: map[identity]struct{}{}, forgetting: map[string]*api.Step{}, intake: intake{},
+		cfg: cfg, running: map[copyKey][]func(*api.Response){}, adopted: map[identity]struct{}{}, forgets: newForgets(), intake: intake{},
 		outages: outages{probing: map[string]bool{}, stuck: map[identity][][]byte{}},
 	}
 }
@@ -95,7 +85,7 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 		done(&api.Response{Error: refusal})
 		return
 	}
-	given, now := batch.TransactionOf(req.Batch), d.cfg.Now()
+	given := batch.TransactionOf(req.Batch)
 	// Steps may still be in flight when the caller has its answer, so they get a copy of the parts.
 	var t api.Transaction
 	content, err := (&api.Transaction{Parts: given.Parts}).MarshalVT()
@@ -107,7 +97,7 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 	if d.join(who, req, done) {
 		return
 	}
-	if refusal := d.admit(given, now); refusal != nil {
+	if refusal := d.refuseIfDown(groups); refusal != nil {
 		done(&api.Response{Error: refusal})
 		return
 	}
@@ -117,11 +107,37 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 		// No feed or backup has it, so it need follow nothing. Its votes would spread a reader's timestamp to others' writes.
 		r.caller.After = 0
 	}
-	r.began, r.lastWaits = now, given.LastPartWaits
+	r.lastWaits = given.LastPartWaits
 	for i, part := range t.Parts {
 		r.parts[i].prepare = &api.Step{Part: part, Groups: groups, BeganUnixMilli: req.Id.UnixMilli - int64(given.WaitedMillis)}
 	}
-	d.vouchIfLarge(r, len(content))
+	if r.ofLegs = allLegs(&t); r.ofLegs {
+		for i := range r.parts {
+			r.parts[i].rangeName = d.rangeOf(groups[i])
+		}
+	}
+	if r.together() {
+		// A late copy of that step could follow a refusal, so the run must then go on to the first part's vote.
+		r.postTogether(func() { d.prepare(r, groups, len(content)) })
+	} else if refusal := d.refuseIfBusy(groups); refusal != nil {
+		r.answer(&api.Response{Error: refusal})
+	} else {
+		d.prepare(r, groups, len(content))
+	}
+}
+
+// prepare begins the first phase of a caller's run, whose parts have the given size.
+func (d *Driver) prepare(r *run, groups [][]byte, size int) {
+	if r.began = d.cfg.Now(); r.lastWaits {
+		groups = groups[:len(groups)-1] // Its prepare may never be sent.
+	}
+	d.mu.Lock()
+	d.intake.sent(groups, r.began)
+	if r.ofLegs {
+		d.forgets.giveTo(r)
+	}
+	d.mu.Unlock()
+	d.vouchIfLarge(r, size)
 	r.mu.Lock()
 	r.advanceAndUnlock()
 }
@@ -143,21 +159,14 @@ func (d *Driver) check(req *api.Request) *api.Error {
 	return nil
 }
 
-// admit counts t's prepares as sent, unless one of its groups is too busy, or down.
-func (d *Driver) admit(t *api.Transaction, now clock.Wall) *api.Error {
-	groups, _ := batch.Groups(t) // It has passed the check.
-	if refusal := d.refuseIfDown(groups); refusal != nil {
-		return refusal
-	}
+// refuseIfBusy returns the refusal of a new transaction that has a part in a group which can take no more, or nil.
+func (d *Driver) refuseIfBusy(groups [][]byte) *api.Error {
+	now := d.cfg.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if group := d.intake.busy(groups, now); group != nil {
 		return &api.Error{Code: api.Code_CODE_OVERLOADED, Message: fmt.Sprintf("too many transactions are waiting for key group %q", group)}
 	}
-	if t.LastPartWaits {
-		groups = groups[:len(groups)-1] // Its prepare may never be sent.
-	}
-	d.intake.sent(groups, now)
 	return nil
 }
 
@@ -179,33 +188,6 @@ func (d *Driver) Finish(record *txn.Record) {
 		r := d.newRun(who, record.Groups, record.ExpectedEpochs)
 		r.mu.Lock()
 		r.advanceAndUnlock()
-	}
-}
-
-// forgetLater has a committed part's record deleted at the next Flush. The caller holds mu.
-func (d *Driver) forgetLater(group []byte, id txn.ID) {
-	step := d.forgetting[string(group)]
-	if step == nil || len(step.Forget) == maxForgotten {
-		step = &api.Step{Verb: api.Verb_VERB_FORGET, Group: slices.Clone(group)}
-		d.forgets, d.forgetting[string(group)] = append(d.forgets, step), step
-	}
-	step.Forget = append(step.Forget, id[:])
-}
-
-// Flush deletes the records of the transactions that have ended since the last call, with one
-// write for each key group. If that fails, the leaseholders will have it done again.
-// It also vouches for the large transactions that are still being prepared.
-func (d *Driver) Flush() {
-	d.vouch()
-	d.mu.Lock()
-	steps, resolvedBy := d.forgets, d.resolvedBy
-	d.forgets = nil
-	clear(d.forgetting)
-	d.mu.Unlock()
-	for _, step := range steps {
-		req := txn.Request(txn.ID(step.Forget[0]), step)
-		req.Background, req.After = true, resolvedBy
-		d.cfg.Send(req, func(*api.Response) {})
 	}
 }
 

@@ -12,8 +12,8 @@ import (
 // driver refuses a transaction at the start, for nothing, if it is already waiting on one of its groups.
 const (
 	// maxAwaited is how many votes a driver may await from one group. That allows each node
-	// 7,000 transactions a second there within a region, and 2,000 across the continent.
-	maxAwaited = 256
+	// 50,000 transactions a second there within a region, and 16,000 across the continent.
+	maxAwaited = 2048
 	// maxAwaitedIfLate takes its place while the group is late with one.
 	maxAwaitedIfLate = 8
 	// lateVote is two phases across the continent, and leaves time before the other parts' holders lose patience.

@@ -23,6 +23,8 @@ type run struct {
 	began clock.Wall
 	// lastWaits is Transaction.LastPartWaits.
 	lastWaits bool
+	// ofLegs means that the run is a caller's, and that all its parts are legs of a transfer.
+	ofLegs bool
 	// vouched is when the driver last vouched for the run. It belongs to Flush.
 	vouched clock.Wall
 
@@ -39,6 +41,8 @@ type run struct {
 // part is what a run knows of one part.
 type part struct {
 	group []byte
+	// rangeName is by Config.RangeOf, and is set only in a run of legs.
+	rangeName string
 	// prepare is the caller's part, until it has been sent.
 	prepare *api.Step
 	// sent is the last step to be sent. Each is sent once, since Config.Send retries.
@@ -170,10 +174,10 @@ func (r *run) end(verdict api.Verb) {
 	if torn != nil {
 		d.counters.Torn++
 	}
-	d.resolvedBy = max(d.resolvedBy, r.latest())
+	d.forgets.resolvedBy = max(d.forgets.resolvedBy, r.latest())
 	for i := range r.parts {
 		if r.poll.Needs(i, verdict) {
-			d.forgetLater(r.parts[i].group, r.id)
+			d.forgets.add(r, &r.parts[i])
 		}
 	}
 }

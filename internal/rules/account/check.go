@@ -38,8 +38,6 @@ func Check(op *api.LedgerOp) error {
 		return checkLegs(op.Account, call.Whole.GetTransfer())
 	case *api.LedgerOp_Leg:
 		return checkLeg(op.Account, call.Leg)
-	case *api.LedgerOp_Legs:
-		return checkLegsAtOnce(op.Account, call.Legs.GetLegs())
 	}
 	return errors.New("the ledger's call is empty, or of a kind that this version does not know")
 }

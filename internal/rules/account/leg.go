@@ -85,8 +85,12 @@ func (b *book) admitLeg(n *newPost, terms *api.LegTerms) (api.Obstacle, error) {
 	if !used && err == nil && !makesEntry(n.leg) {
 		used, err = b.anyExists(b.stopNote(n.content))
 	}
+	sound := true
+	if err == nil && (len(n.leg.Hold) > 0 || !makesEntry(n.leg)) {
+		sound, err = b.counters(RefusedKey, make([]int64, 1)) // The commit will count its notes there.
+	}
 	switch {
-	case b.unreadable:
+	case b.unreadable || !sound:
 		return api.Obstacle_OBSTACLE_DAMAGE, err
 	case used || err != nil:
 		return api.Obstacle_OBSTACLE_RECORD, err

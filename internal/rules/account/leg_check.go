@@ -1,10 +1,8 @@
 package account
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 
 	"tallybrook.example/leasekeeper/api"
 )
@@ -41,19 +39,4 @@ func checkLeg(group []byte, leg *api.LegOp) error {
 		return err
 	}
 	return CheckSize(p.Amount, len(p.Id), len(p.Data)+int(leg.Count))
-}
-
-func checkLegsAtOnce(first []byte, legs []*api.LedgerOp) error {
-	if len(legs) == 0 || len(legs) > MaxLegs || !bytes.Equal(legs[0].GetAccount(), first) {
-		return fmt.Errorf("a transfer has at most %d legs, of which the first is in the account of its call", MaxLegs)
-	}
-	for i, op := range legs {
-		if op.GetLeg() == nil || slices.ContainsFunc(legs[:i], func(earlier *api.LedgerOp) bool { return bytes.Equal(earlier.Account, op.Account) }) {
-			return fmt.Errorf("leg %d is no leg, or its account has another", i)
-		}
-		if err := Check(op); err != nil {
-			return fmt.Errorf("leg %d: %w", i, err)
-		}
-	}
-	return nil
 }

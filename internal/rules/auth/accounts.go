@@ -2,7 +2,6 @@ package auth
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -46,9 +45,6 @@ func (c *Caller) MayUseAccounts(class Class, req proto.Message) error {
 
 // mayCallLedger returns an error unless the caller may send op, which has yet to be checked.
 func (c *Caller) mayCallLedger(op *api.LedgerOp) error {
-	if op.GetLegs() != nil {
-		return errors.New("permission denied: only nodes may post a transfer's legs at once")
-	}
 	if c.Rights == nil {
 		return nil
 	}

@@ -40,7 +40,7 @@ var (
 		"LocateRequest.key", "LocateRequest.end",
 	}
 	// forNodes has the operations that no client may send, whatever is in them.
-	forNodes = []string{"Op.import", "Op.step", "LedgerOp.legs"}
+	forNodes = []string{"Op.import", "Op.step"}
 )
 
 // fieldPath leads from a request to one of its fields.

@@ -26,8 +26,6 @@ func (e *Evaluator) ledger(op *api.LedgerOp, out *api.OpResult) (err error) {
 		out.Posted, e.lasting, err = account.Post((*accountGroup)(e), op, e.instant())
 	case *api.LedgerOp_Leg:
 		return e.leg(op, out)
-	case *api.LedgerOp_Legs:
-		return e.legs(call.Legs.Legs, out)
 	case *api.LedgerOp_Balance:
 		if out.Number, err = account.Balance((*accountGroup)(e), op); errors.Is(err, account.ErrNotNumbers) {
 			return undo(api.Code_CODE_NOT_INTEGER, err.Error())

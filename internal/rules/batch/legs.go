@@ -56,32 +56,3 @@ func (e *Evaluator) leg(op *api.LedgerOp, out *api.OpResult) (err error) {
 	}
 	return err
 }
-
-// legs posts all of a transfer's legs, or none.
-func (e *Evaluator) legs(legs []*api.LedgerOp, out *api.OpResult) error {
-	g, outcome := (*accountGroup)(e), new(api.TransactionResult)
-	out.Transaction = outcome
-	terms, day := make([]*api.LegTerms, len(legs)), int64(0)
-	for i, op := range legs {
-		if !e.bounds.Contains(op.Account) {
-			return nil
-		}
-		judged, err := account.JudgeLeg(g, op, e.instant())
-		if err != nil || !account.Accepted(judged) {
-			return err
-		}
-		terms[i], day = judged.Terms, max(day, judged.Terms.Day)
-	}
-	outcome.Committed, outcome.Parts = true, make([]*api.PartResult, len(legs))
-	for i, op := range legs {
-		terms[i].Day = day
-		posted, err := account.PostLeg(g, op, terms[i], e.instant())
-		if err != nil {
-			return err
-		} else if posted == nil {
-			return errLegsKeysChanged
-		}
-		outcome.Parts[i] = &api.PartResult{Result: &api.BatchResult{Succeeded: true, Results: []*api.OpResult{{Posted: posted}}}}
-	}
-	return nil
-}

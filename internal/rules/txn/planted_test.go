@@ -17,6 +17,7 @@ const (
 	byModel      = "./rules/txn -run Model/messages -walks 5000"
 	byAgeing     = "./rules/txn -run Model/ageing -walks 40000"
 	byRecovery   = "./rules/txn -run Model/recovery -walks 40000"
+	byLegs       = "./rules/txn -run ModelOfLegs -walks 4000"
 	byEpochs     = "./rules/txn -run Rebuilt"
 	byCrowds     = "./rules/txn -run Crowd"
 	byLocks      = "./store/participant"
@@ -41,6 +42,14 @@ var plantedBugs = []struct{ name, file, right, wrong, caught string }{
 	{"a rebuilt range believes its votes of no", "rules/txn/step.go", "vote.RecoveryEpoch != uint64(s.Epoch)", "false", byEpochs},
 	{"a fenced part heeds a commit", "rules/txn/step.go", "verb == api.Verb_VERB_COMMIT && standing == Prepared", "verb == api.Verb_VERB_COMMIT", byRecovery},
 	{"nothing is escrowed", "rules/txn/prepare.go", "case r.locked():", "case true:", byModel},
+	{"legs that are posted together leave no vote", "rules/txn/together.go", "Vote: vote, Remember: true", "Vote: vote", byLegs},
+	{"legs are posted together across a split", "rules/txn/together.go", "!s.Span.Contains(r.Group) || ", "", byLegs},
+	{"legs that are posted together ignore open parts", "rules/txn/together.go", "leg.prepareLeg(r, t.OpenIn(r.Group))", "leg.prepareLeg(r, nil)", byLegs},
+	{"legs that were posted together are reported as refused", "gateway/transact/outcome.go", "case posted != nil:", "case false:", byLegs},
+	{"legs are forgotten once they have all voted", "gateway/transact/run.go", "if !resolved {", "if !resolved && !r.ofLegs {\n\t\treturn\n\t}\n\tif verdict = api.Verb_VERB_FORGET; false {", byLegs},
+	{"a leg's floor is not escrowed", "rules/txn/prepare.go", "case len(open) == 0:", "case true:", byLegs},
+	{"a leg does not lock its ID", "rules/account/outline.go", "\to.put(id)\n", "", byLegs},
+	{"a capture does not lock its hold", "rules/account/outline.go", "case terms.GetHeld() > 0:\n\t\to.put(o.withID(OpenHolds, leg.Hold), o.due(terms.ExpiresUnixMilli, leg.Hold))", "case terms.GetHeld() > 0:", byLegs},
 	{"a read passes a resolution that has not applied", "rules/txn/queue.go", " || c.reads && c.ExcludedByAny(q.Unapplied)", "", byLocks},
 	{"a read does not look again", "store/participant/read.go", "conflict == nil && l.cameAndWent(r, &claim)", "false", byLocks},
 	{"a prepare passes the queue", "rules/txn/queue.go", "if p.holdsBack(c) &&", "if false &&", byLocks},
@@ -55,7 +64,7 @@ var plantedBugs = []struct{ name, file, right, wrong, caught string }{
 	{"no holder finishes a transaction", "store/participant/set.go", "w.due != unset && w.due <= now", "false", bySimulation},
 	{"a commit is sent without every vote", "rules/txn/poll.go", "p.all(heardPrepared)", "p.some&heardPrepared != 0", bySimulation},
 	{"a transfer commits without every vote", "rules/txn/poll.go", "p.all(heardPrepared)", "p.some&heardPrepared != 0", byLedgers},
-	{"a transfer's floor is not escrowed", "rules/txn/prepare.go", "case r.locked():", "case true:", byLedgers},
+	{"a transfer's floor is not escrowed", "rules/txn/prepare.go", "case len(open) == 0:", "case true:", byLedgers},
 	{"a capture tests the clock again when it commits", "rules/txn/prepare.go", "batch.FixClock(c, s.Now)", "_ = c", byLedgers},
 	{"a capture does not test its hold", "../ledger/settlement_general.go", ", g.stillOpen(*held), g.unexpired(*held, g.now))", ")", byLedgers},
 	{"a void or an expiry does not test its hold", "../ledger/hold_keys.go", "If: []client.Condition{k.stillOpen(h)}, ", "", byLedgers},

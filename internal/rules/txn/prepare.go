@@ -10,16 +10,21 @@ import (
 )
 
 // maxOpen bounds the open parts of one group, since a prepare may be compared with them all.
-// It is enough for 8,000 transactions a second that each last a quarter of a second.
-const maxOpen = 2048
+// It is enough for 32,000 transactions a second that each last a quarter of a second.
+const maxOpen = 8192
+
+// copyOf returns a step that can be changed, and outlasts the request's memory.
+func copyOf(step *api.Step) *api.Step {
+	kept := new(api.Step)
+	if data, err := step.MarshalVT(); err != nil || kept.UnmarshalVT(data) != nil {
+		panic(fmt.Sprintf("a step for key group %q cannot be copied", step.Group))
+	}
+	return kept
+}
 
 // prepare votes on a new part, given those that are open in its group.
 func (s *stepper) prepare(open []*Record) (Decision, error) {
-	// The record outlasts the request's memory.
-	var kept api.Step
-	if data, err := s.MarshalVT(); err != nil || kept.UnmarshalVT(data) != nil {
-		panic(fmt.Sprintf("transaction %v: a step cannot be copied", s.id))
-	}
+	kept := copyOf(&api.Step{Group: s.Group, Groups: s.Groups, ExpectedEpochs: s.ExpectedEpochs, Part: s.Part})
 	// A condition on the clock keeps the present reading, since a later one could fail a part that has voted yes.
 	for _, c := range kept.Part.Batch.Conditions {
 		batch.FixClock(c, s.Now)
@@ -28,8 +33,8 @@ func (s *stepper) prepare(open []*Record) (Decision, error) {
 		Age: Age{s.BeganUnixMilli, s.id}, Standing: Prepared, Group: kept.Group, Groups: kept.Groups, Digest: s.Digest,
 		Time: s.Time, Epoch: s.Epoch, ExpectedEpochs: kept.ExpectedEpochs, Part: kept.Part,
 	}
-	if op := batch.LegOf(r.Part); op != nil {
-		return s.prepareLeg(r, op.GetLeg(), open)
+	if batch.LegOf(r.Part) != nil {
+		return s.prepareLeg(r, open)
 	}
 	r.footprint = footprintOf(r.Part)
 	if rivals, err := s.conflicts(r, open); err != nil || len(rivals) > 0 || len(open) >= maxOpen {
@@ -64,8 +69,9 @@ func (s *stepper) prepare(open []*Record) (Decision, error) {
 }
 
 // prepareLeg is prepare for a leg of a transfer. What that relies on is known only once it has been tried.
-func (s *stepper) prepareLeg(r *Record, leg *api.LegOp, open []*Record) (Decision, error) {
-	trial, _, err := s.data.Try(s.Part.Batch)
+func (s *stepper) prepareLeg(r *Record, open []*Record) (Decision, error) {
+	leg := batch.LegOf(r.Part).GetLeg()
+	trial, _, err := s.data.Try(r.Part.Batch)
 	if err != nil {
 		return Decision{}, err
 	} else if trial.Error != nil {

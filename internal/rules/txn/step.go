@@ -6,6 +6,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
@@ -17,7 +18,7 @@ type Data interface {
 	Recall() (Memory, error)
 	// Try evaluates a batch as batch.Voting, and discards its writes. headroom is how much its result may yet grow.
 	Try(*api.Batch) (_ *api.Response, headroom int, _ error)
-	// Run evaluates it as batch.Committing, and keeps its writes.
+	// Run evaluates it as batch.Committing, and keeps its writes. A step runs at most one in each group.
 	Run(*api.Batch) (*api.Response, error)
 }
 
@@ -40,6 +41,8 @@ type Holder struct {
 	Epoch ranges.RecoveryEpoch
 	// Now is the store's clock, as the step's batch will read it, in Unix milliseconds.
 	Now int64
+	// Span has the range's keys.
+	Span keys.Span
 }
 
 // Decision is what a holder does about one step.
@@ -56,10 +59,22 @@ type Decision struct {
 }
 
 // Decide decides a step that has passed batch.Check. It does not change t.
-func (t *Table) Decide(id ID, step *api.Step, h Holder, data Data) (Decision, error) {
+func (t *Table) Decide(id ID, step *api.Step, h Holder, data Data) (d Decision, err error) {
 	if step.Verb == api.Verb_VERB_FORGET {
-		return t.forget(step), nil
+		d.Vote = new(api.Vote)
+		for _, id := range step.Forget {
+			t.forget(step.Group, id, &d)
+		}
+	} else if d, err = t.decide(id, step, h, data); d.Vote == nil {
+		return d, err
 	}
+	for _, name := range step.AlsoForget {
+		t.forget(name.GetGroup(), name.GetId(), &d)
+	}
+	return d, err
+}
+
+func (t *Table) decide(id ID, step *api.Step, h Holder, data Data) (Decision, error) {
 	s := stepper{Step: step, Holder: h, id: id, data: data, crowd: t.crowds[string(step.Group)]}
 	record := t.Find(step.Group, id)
 	switch {
@@ -89,21 +104,20 @@ func (t *Table) Decide(id ID, step *api.Step, h Holder, data Data) (Decision, er
 		return s.refuse(nil), nil
 	case memory.TooNew:
 		return s.refuse(&api.Error{Code: api.Code_CODE_ABORTED, Message: "the transaction's ID is from the future: make IDs from the cluster's time"}), nil
+	case len(step.Together) > 0:
+		return t.postTogether(&s)
 	}
 	return s.prepare(t.OpenIn(step.Group))
 }
 
-func (t *Table) forget(step *api.Step) Decision {
-	d := Decision{Vote: new(api.Vote)}
-	for _, id := range step.Forget {
-		if len(id) != len(ID{}) {
-			continue
-		}
-		if r := t.Find(step.Group, ID(id)); r != nil && !r.Open() {
-			d.Drop = append(d.Drop, r)
-		}
+// forget has d drop the record of a part, if that has committed.
+func (t *Table) forget(group, id []byte, d *Decision) {
+	if len(id) != len(ID{}) {
+		return
 	}
-	return d
+	if r := t.Find(group, ID(id)); r != nil && !r.Open() {
+		d.Drop = append(d.Drop, r)
+	}
 }
 
 // stepper is one step and its surroundings.
@@ -152,7 +166,7 @@ func (s *stepper) repeat(memory Memory) Decision {
 	case vote.GetStanding() == Lost:
 	case vote == nil || memory.Digest != s.Digest:
 		return s.reused()
-	case vote.Standing == Refused && (vote.RecoveryEpoch != uint64(s.Epoch) || !s.inExpectedEpoch()):
+	case vote.Standing == Refused && len(vote.Together) == 0 && (vote.RecoveryEpoch != uint64(s.Epoch) || !s.inExpectedEpoch()):
 		// A recovery applies entries that never committed, so this no may have been replaced by a yes.
 		return Decision{Vote: s.vote(Lost, 0)}
 	}

@@ -92,7 +92,7 @@ func (e *Evaluator) EvaluateStep(req *api.Request, table *txn.Table, now clock.W
 	out.Command.Time = max(e.nextTime(now), clock.Timestamp(step.CommitTime)+1)
 	r.id = idKey(r.id[:0], e.desc.Space, step.Group, req.Id)
 	data := stepData{pendingView: pendingView{&r.view, &e.pending}, evaluator: e, reader: r, id: req.Id, now: now, out: &out}
-	decision, err := table.Decide(txn.IDOf(req.Id), step, txn.Holder{Time: out.Command.Time, Epoch: e.desc.RecoveryEpoch(), Now: now.UnixMilli()}, &data)
+	decision, err := table.Decide(txn.IDOf(req.Id), step, txn.Holder{Time: out.Command.Time, Epoch: e.desc.RecoveryEpoch(), Now: now.UnixMilli(), Span: e.desc.Span}, &data)
 	if err == nil && decision.Vote == nil {
 		return Evaluation{}, decision, r.view.unfollow()
 	}
@@ -138,7 +138,7 @@ type stepData struct {
 	id        *api.RequestID
 	now       clock.Wall
 	out       *Evaluation
-	// triedBytes is the size of the last result.
+	// triedBytes is the size of the results.
 	triedBytes int
 }
 
@@ -172,7 +172,7 @@ func (d *stepData) Try(b *api.Batch) (_ *api.Response, headroom int, _ error) {
 		resp.Result, resp.Error = nil, tooMuchWritten()
 	}
 	headroom = d.reader.evaluator.Headroom()
-	d.triedBytes = resp.SizeVT() + headroom
+	d.triedBytes += resp.SizeVT() + headroom
 	return resp, headroom, err
 }
 
@@ -192,8 +192,8 @@ func (d *stepData) Run(b *api.Batch) (*api.Response, error) {
 	}
 	r.addAll(d.evaluator.desc.Space, writes)
 	if len(r.effects) > 0 {
-		command.Revision++
-		command.Growth = r.evaluator.Growth()
+		command.Revision = d.evaluator.revision + 1
+		command.Growth += r.evaluator.Growth()
 	}
 	resp.Revision = command.Revision
 	return resp, err

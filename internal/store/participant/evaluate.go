@@ -44,7 +44,7 @@ func (l *Locks) Closable(t clock.Timestamp) clock.Timestamp {
 }
 
 // load takes over the records that earlier holders left. Their drivers may well have failed
-// with those holders, so each is due at once.
+// with those holders, so each open part is due at once.
 func (l *Locks) load(e *state.Evaluator) error {
 	records, err := e.Parts()
 	if err != nil {
@@ -53,7 +53,9 @@ func (l *Locks) load(e *state.Evaluator) error {
 	l.mu.Lock()
 	for _, r := range records {
 		l.table.Put(r)
-		l.watched = append(l.watched, watch{record: r, due: overdue})
+		if l.watched = append(l.watched, watch{record: r}); r.Open() {
+			l.watched[len(l.watched)-1].due = overdue
+		}
 	}
 	l.loaded = true
 	l.wakeAndUnlock()

@@ -236,11 +236,14 @@ func TestANewHolderTakesOverStoredAndInheritedParts(t *testing.T) {
 	h.runs(other)
 	h.waits(h.prepare(1, true, -2))
 	h.set.Tend(1)
-	if got := h.set.Census(); len(h.finished) != 3 || got != (Census{Open: 2, Overdue: 2, Committed: 1, Waiting: 1}) {
+	if got := h.set.Census(); len(h.finished) != 2 || got != (Census{Open: 2, Overdue: 2, Committed: 1, Waiting: 1}) {
 		t.Fatalf("%d transactions were given to a driver, and the census is %+v", len(h.finished), got)
 	}
 	if h.set.Tend(clock.Mono(1).Add(maxWait)); h.refused != 1 {
 		t.Fatalf("%d requests were refused after the longest wait", h.refused)
+	}
+	if h.set.Tend(clock.Mono(1).Add(committedPatience)); !slices.Contains(h.finished, id(-3)) {
+		t.Fatal("the committed part is never forgotten")
 	}
 }
 

@@ -22,7 +22,9 @@ func (p *process) startDriver() {
 	send := func(req *api.Request, done func(*api.Response)) {
 		p.route(req, p.region, transact.StepTimeout, func() bool { return p.stopped }, func(resp *api.Response) { p.do(func() { done(resp) }) })
 	}
-	p.driver = transact.New(transact.Config{Send: send, Now: p.store.Server.Now, Logger: slog.New(logHandler{p.machine})})
+	// The operator's directory lags behind splits, as a router's routes do.
+	rangeOf := func(key []byte) []byte { return p.operator.rangeOf(groupAtOrBefore(key)).Span.Start }
+	p.driver = transact.New(transact.Config{Send: send, RangeOf: rangeOf, Now: p.store.Server.Now, Logger: slog.New(logHandler{p.machine})})
 	p.store.Server.Locks.Finish = func(record *txn.Record) {
 		p.tally.Adoptions++
 		p.driver.Finish(record)
