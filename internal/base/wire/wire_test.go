@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math"
 	"testing"
@@ -77,6 +78,24 @@ func FuzzFields(f *testing.F) {
 		// Any bytes at all are used up, or refused.
 		for r = NewReader(data); r.More(); {
 			r.Bytes()
+		}
+	})
+}
+
+func FuzzReadAgreesWithTheStandardLibrary(f *testing.F) {
+	for shift := range 64 {
+		for _, v := range []uint64{1<<shift - 1, 1 << shift, 0xa5c3_96e1_7b2d_48f0 >> shift} {
+			f.Add(Append(nil, v))
+			f.Add(append(Append(nil, v), bytes.Repeat([]byte{0xff}, 9)...))
+		}
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		want, size := binary.Uvarint(data)
+		wantSigned, _ := binary.Varint(data)
+		r, signed, got := NewReader(data), NewReader(data), uint64(0)
+		Read(&r, &got)
+		if (r.Err() == nil) != (size > 0) || size > 0 && (got != want || signed.Signed() != wantSigned || len(r.Rest()) != len(data)-size) {
+			t.Fatalf("read %d with error %v, want %d from %d bytes", got, r.Err(), want, size)
 		}
 	})
 }
