@@ -119,7 +119,7 @@ func (w *diskWatch) canCompact() (bool, error) {
 
 // sweep clears away the deleted keys that requests keep stepping over.
 func (w *diskWatch) sweep(ctx context.Context) {
-	for system.Pause(ctx, sweepEvery) {
+	for system.Rest(ctx, sweepEvery) {
 		if err := w.engine.Sweep(ctx); err != nil && ctx.Err() == nil {
 			w.log.Warn("cannot clear away deleted keys", "error", err)
 		}

@@ -92,7 +92,7 @@ func (m *member) confirmWhenAwaited(ctx context.Context) {
 		return
 	}
 	var waits waitTimes
-	for system.Pause(ctx, waitingLookEvery) {
+	for system.Rest(ctx, waitingLookEvery) {
 		if waits.longest(m.store.Monitor.Status().Waiting, m.id.Node, time.Now()) >= trustAfter && !m.id.Copied {
 			m.noteConfirmed()
 			m.log.Warn("a range has waited a minute for this node, so --trust-disk confirms that its disk was not restored")
@@ -121,7 +121,7 @@ func (w *waitTimes) longest(waiting []stats.Waiting, node ranges.NodeID, now tim
 func (m *member) logWaiting(ctx context.Context) {
 	// due is when to log next, or zero while no range waits.
 	var due time.Time
-	for logged := false; system.Pause(ctx, waitingLookEvery); {
+	for logged := false; system.Rest(ctx, waitingLookEvery); {
 		waiting, now := admin.SumWaiting(admin.EncodeWaiting(m.store.Monitor.Status().Waiting)), time.Now()
 		switch {
 		case waiting == nil:

@@ -39,7 +39,7 @@ func (m *member) tendTransactions(ctx context.Context) {
 	m.web.ShowTransactions(func() (transact.Counters, participant.Census) {
 		return m.transactions.Counters(), m.store.Server.Locks.Census()
 	})
-	for system.Pause(ctx, participant.TendEvery) {
+	for system.Rest(ctx, participant.TendEvery) {
 		m.store.Server.Locks.Tend(m.cfg.Clock.Now().Mono)
 		m.transactions.Flush()
 	}

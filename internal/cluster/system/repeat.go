@@ -5,6 +5,9 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
 const (
@@ -36,8 +39,23 @@ func Repeat(ctx context.Context, logger *slog.Logger, what string, period time.D
 				logger.Warn("routine work is failing, and will be retried", "work", what, "error", err)
 			}
 		}
-		if !Pause(ctx, period-period/10+rand.N(period/5)) {
+		if !Rest(ctx, period-period/10+rand.N(period/5)) {
 			return
 		}
 	}
+}
+
+// Rest is Pause between two rounds of routine work. It ends on the store's nearest tick, when the
+// process wakes anyway, since waking up costs an idle node more than most such work does.
+func Rest(ctx context.Context, about time.Duration) bool {
+	return Pause(ctx, untilTick(time.Duration(clock.Monotonic()), about))
+}
+
+// untilTick lets work that is more frequent than ticks share as many of them as it can.
+func untilTick(now, about time.Duration) time.Duration {
+	step := health.Tick
+	if about < 3*step/4 {
+		step = about
+	}
+	return (now + about).Round(step) - now
 }
