@@ -114,8 +114,11 @@ func (c *Command) writeLayout(logged Kind, x *codec) {
 }
 
 // Encode returns c as it is logged.
-func (c *Command) Encode() []byte {
-	x, logged := codec{to: make([]byte, 0, 64+len(c.Data))}, c.logged()
+func (c *Command) Encode() []byte { return c.Append(make([]byte, 0, 64+len(c.Data))) }
+
+// Append is Encode at the end of buf.
+func (c *Command) Append(buf []byte) []byte {
+	x, logged := codec{to: buf}, c.logged()
 	if c.Succession != (lease.Succession{}) {
 		x.to = wire.Append(x.to, successionPrefix|format2)
 		x.succession(&c.Succession)
@@ -175,6 +178,40 @@ func DecodeCommand(data []byte) (c Command, err error) {
 	c.layout(c.Kind, &x)
 	c.Data = r.Rest()
 	return c, r.Err()
+}
+
+// KindOf returns the Kind that DecodeCommand would, for data that it accepts, in a fraction of the time.
+func KindOf(data []byte) Kind {
+	for r := wire.NewReader(data); ; {
+		var kind Kind
+		var fields int
+		switch wire.Read(&r, &kind); kind {
+		case successionPrefix | format2:
+			fields = 3
+		case timePrefix | format2:
+			fields = 2
+		case markPrefix | format2:
+			fields = 1
+		case redatesPrefix | format2:
+		default:
+			return unlogged(kind &^ format2)
+		}
+		for range fields {
+			wire.Read(&r, new(uint64))
+		}
+	}
+}
+
+// unlogged is the inverse of Command.logged.
+func unlogged(logged Kind) Kind {
+	switch logged {
+	case lossWrite, stampedWrite:
+		return Write
+	case savedProve:
+		return Prove
+	default:
+		return logged
+	}
 }
 
 // codec either reads fields or writes them, so that a layout is spelled out only once.

@@ -63,6 +63,9 @@ func FuzzCommand(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if c, err := DecodeCommand(data); err == nil {
+			if KindOf(data) != c.Kind {
+				t.Fatalf("KindOf takes %+v for kind %d", c, KindOf(data))
+			}
 			if !c.Format1 {
 				checkCommand(t, c)
 			}
@@ -101,10 +104,15 @@ func FuzzDescriptor(f *testing.F) {
 		if diff := cmp.Diff(want, got, cmpopts.EquateEmpty()); diff != "" || err != nil {
 			t.Fatalf("error %v (-encoded +decoded):\n%s", err, diff)
 		}
+		space, span, err := DecodeBounds(EncodeDescriptor(want))
+		if space != want.Space || !cmp.Equal(span, want.Span, cmpopts.EquateEmpty()) || err != nil {
+			t.Fatalf("the bounds of %+v are %v, %v, %v", want, space, span, err)
+		}
 	}
 	check(f, present().Desc)
 	f.Add(EncodeDescriptor(present().Desc))
 	f.Fuzz(func(t *testing.T, data []byte) {
+		_, _, _ = DecodeBounds(data) // It must not panic.
 		if d, err := DecodeDescriptor(data); err == nil {
 			check(t, d)
 		}

@@ -10,6 +10,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -224,6 +226,26 @@ func DecodeDescriptor(data []byte) (*ranges.Descriptor, error) {
 		return nil, fmt.Errorf("range descriptor: %w", err)
 	}
 	return ranges.FromProto(&p), nil
+}
+
+// DecodeBounds reads only the space and the keys of an encoded descriptor. They share data's memory.
+func DecodeBounds(data []byte) (api.Space, keys.Span, error) {
+	// Fields are written in order, and the members are the sixth.
+	const membersField = 6
+	length := 0
+	for length < len(data) {
+		field, _, size := protowire.ConsumeField(data[length:])
+		if size < 0 {
+			return 0, keys.Span{}, fmt.Errorf("range descriptor: %w", protowire.ParseError(size))
+		}
+		if field >= membersField {
+			break
+		}
+		length += size
+	}
+	var p api.Range
+	err := p.UnmarshalVTUnsafe(data[:length])
+	return p.Space, keys.Span{Start: p.Start, End: p.End}, err
 }
 
 func appendLease(buf []byte, l lease.Lease) []byte {

@@ -11,7 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
 )
 
 // maxEntryOverhead is the most that an entry of a table has beyond the user's key and value: the
@@ -43,13 +45,25 @@ type liveExtent struct {
 }
 
 func (e *Engine) holdings() (holdings, error) {
-	states, _, err := e.Load()
+	h := holdings{db: e.db}
+	// Load would take three times as long, and leave megabytes of garbage.
+	err := withCursor(e.db, func(c *cursor) error {
+		return c.eachRangeRecord(func(_ ranges.ID, suffix byte, value []byte) (err error) {
+			switch last := len(h.ranges) - 1; {
+			case suffix == descriptorSuffix:
+				space, span, err := replica.DecodeBounds(value)
+				h.ranges = append(h.ranges, liveExtent{extent: dataExtent(extent{}, space, span)})
+				return err
+			case suffix == progressSuffix && last >= 0:
+				var st replica.State
+				err = st.DecodeProgress(value)
+				h.ranges[last].bytes = max(st.Size, 0)
+			}
+			return err
+		})
+	})
 	if err != nil {
 		return holdings{}, err
-	}
-	h := holdings{db: e.db, ranges: make([]liveExtent, len(states))}
-	for i, st := range states {
-		h.ranges[i] = liveExtent{dataExtent(extent{}, st.Desc.Space, st.Desc.Span), max(st.Size, 0)}
 	}
 	slices.SortFunc(h.ranges, func(a, b liveExtent) int { return bytes.Compare(a.lo, b.lo) })
 	h.levels, err = e.db.SSTables()
