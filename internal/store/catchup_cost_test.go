@@ -9,6 +9,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
 // BenchmarkRenewal covers one renewal of each lease, and the heartbeats of that time.
@@ -54,5 +55,50 @@ func (c *crowd) writeToEach() {
 		if i%50 == 0 {
 			c.advance(step)
 		}
+	}
+}
+
+func TestAFollowerThatMissedLittleIsCaughtUpWithoutPings(t *testing.T) {
+	for _, writes := range []int{0, 3} {
+		c := newCrowd(t, 200)
+		away, pings := c.nodes[2], 0
+		away.Peers.Hooks.Dispatch = func(m *consensus.Message, from *peer.Link) {
+			if m.Kind == consensus.Ping {
+				pings++
+			}
+			away.dispatch(m, from)
+		}
+		cutOff(away)
+		c.advance(20 * time.Second)
+		for range writes {
+			c.writeToEach()
+			c.advance(time.Second)
+		}
+		away.muted, away.deaf = false, false
+		c.advance(time.Second)
+		for _, e := range c.nodes[0].Replicas.All() {
+			if has := away.Replicas.Get(e.Desc.ID).Group.Last(); has < e.Replica.State.Applied.Index-1 {
+				t.Errorf("after %d writes, range %d has entry %d of %d", writes, e.Desc.ID, has, e.Replica.State.Applied.Index)
+			}
+		}
+		// A few answer the pre-votes that it sends before it knows that it is behind.
+		if writes == 0 && pings > c.ranges/4 || writes > 0 && pings < c.ranges {
+			t.Errorf("after %d writes it took %d pings", writes, pings)
+		}
+	}
+}
+
+func TestARenewalAllocatesOnlyToGrowTheLogsIndex(t *testing.T) {
+	allocations := func(count int) float64 {
+		c := newCrowd(t, count)
+		for _, n := range c.nodes {
+			n.loop.Audit = false
+		}
+		c.advance(10 * time.Second)
+		return testing.AllocsPerRun(4, func() { c.advance(5 * time.Second) })
+	}
+	// Each of five indexes grows once in about ten entries.
+	if each := (allocations(600) - allocations(100)) / 500; each > 1.5 {
+		t.Errorf("a renewal allocates %.1f times", each)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"golang.org/x/sys/unix"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
@@ -35,6 +36,8 @@ type cluster struct {
 	clockMu sync.Mutex
 	now     clock.Time
 	nodes   []*node
+	// isolated nodes hear only each other.
+	isolated []*node
 	// overhear, if set, is shown every frame.
 	overhear func(from, to ranges.NodeID, frame []byte)
 }
@@ -50,7 +53,7 @@ type node struct {
 	disk        *vfs.MemFS
 	// onRead, if set, is called before the next read of a file.
 	onRead atomic.Pointer[func()]
-	// busy is the real time that its loop has taken.
+	// busy is the CPU time that its loop has taken, while the goroutine is locked to its thread.
 	busy time.Duration
 }
 
@@ -141,7 +144,7 @@ func (n *node) Send(to ranges.NodeID, frame []byte) {
 	if c.overhear != nil {
 		c.overhear(n.loop.Node, to, frame)
 	}
-	if int(to) <= len(c.nodes) && !n.muted && !c.nodes[to-1].deaf {
+	if int(to) <= len(c.nodes) && !n.muted && !c.nodes[to-1].deaf && slices.Contains(c.isolated, n) == slices.Contains(c.isolated, c.nodes[to-1]) {
 		c.nodes[to-1].Deliver(n.loop.Node, frame)
 	}
 }
@@ -168,13 +171,19 @@ func (c *cluster) turn() error {
 				}
 			}
 		}
-		began := time.Now()
+		began := threadCPU()
 		if _, err := n.Turn(); err != nil {
 			return err
 		}
-		n.busy += time.Since(began)
+		n.busy += threadCPU() - began
 	}
 	return nil
+}
+
+func threadCPU() time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &used) // Only a bad argument makes it fail.
+	return time.Duration(used.Nano())
 }
 
 func (c *cluster) advance(length time.Duration) {

@@ -49,22 +49,3 @@ func TestMovesThatHaveNotFinishedHoldOthersBack(t *testing.T) {
 		t.Error("no move began")
 	}
 }
-
-func TestATurnLooksAtOnlySomeOfManyReplicas(t *testing.T) {
-	c := newCrowd(t, 1100)
-	n := c.nodes[1]
-	n.Replicas.PokeAll()
-	if n.Replicas.Review(); n.Replicas.Due() > n.loop.Now.Mono {
-		t.Error("one turn looked at every replica")
-	}
-	if n.Replicas.Review(); n.Replicas.Due() <= n.loop.Now.Mono {
-		t.Error("the next did not look at the rest")
-	}
-
-	c.holdUp(2 * health.Tick)
-	n.loop.ReadClock()
-	n.Replicas.PokeAll()
-	if n.Replicas.Review(); n.Replicas.Due() <= n.loop.Now.Mono {
-		t.Error("a turn that came late did not make up for those that were missed")
-	}
-}

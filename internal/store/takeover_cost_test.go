@@ -1,11 +1,15 @@
 package store
 
 import (
+	"context"
 	"fmt"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
@@ -18,41 +22,60 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
-// crowd is five stores that share many ranges. Each is in a region of its own, and leases prefer them in order.
+// crowd is stores that share many ranges.
 type crowd struct {
 	*cluster
 	ranges int
+	// per is what a benchmark divides its costs by.
+	per int
 	// received counts the messages that any store has been given.
 	received int
 }
 
+// newCrowd returns five stores. Each is in a region of its own, and leases prefer them in order.
 func newCrowd(t testing.TB, count int) *crowd {
-	c := &crowd{cluster: &cluster{t: t, now: clock.Time{Wall: 1e18, Mono: 1}}, ranges: count}
 	regions := []string{"a", "b", "c", "d", "e"}
-	var descs []*ranges.Descriptor
-	for i := range count {
-		desc := &ranges.Descriptor{ID: ranges.ID(i + 1), Span: keys.Span{Start: fmt.Appendf(nil, "k%05d", i), End: fmt.Appendf(nil, "k%05d", i+1)}, NextReplica: 6}
+	c := newCrowdOf(t, len(regions), count, func(int) (prefix byte, members []ranges.Replica) {
 		for j, region := range regions {
-			desc.Replicas = append(desc.Replicas, ranges.Replica{ID: ranges.ReplicaID(j + 1), Node: ranges.NodeID(j + 1), Region: region, Role: api.Role_ROLE_VOTER})
+			members = append(members, ranges.Replica{ID: ranges.ReplicaID(j + 1), Node: ranges.NodeID(j + 1), Region: region, Role: api.Role_ROLE_VOTER})
 		}
-		descs = append(descs, desc)
-	}
-	for i := range regions {
-		c.addNode(ranges.NodeID(i+1), version.Latest, replica.State{Applied: replica.Origin}, func(*node) {}, descs...)
-		n := c.nodes[i]
-		n.Peers.Hooks.Dispatch = func(m *consensus.Message, from *peer.Link) {
-			c.received++
-			n.dispatch(m, from)
-		}
-	}
+		return 'k', members
+	})
 	c.prefer(regions...)
 	c.awaitHolder(c.nodes[0])
 	c.advance(3 * time.Second)
 	return c
 }
 
+// newCrowdOf asks layout for the first byte of each range's keys, and for its members.
+func newCrowdOf(t testing.TB, nodes, count int, layout func(i int) (prefix byte, members []ranges.Replica)) *crowd {
+	c := &crowd{cluster: &cluster{t: t, now: clock.Time{Wall: 1e18, Mono: 1}}, ranges: count, per: count}
+	hosted := make([][]*ranges.Descriptor, nodes)
+	for i := range count {
+		prefix, members := layout(i)
+		span := keys.Span{Start: fmt.Appendf(nil, "%c%05d", prefix, i), End: fmt.Appendf(nil, "%c%05d", prefix, i+1)}
+		for _, member := range members {
+			hosted[member.Node-1] = append(hosted[member.Node-1], &ranges.Descriptor{ID: ranges.ID(i + 1), Span: span, Replicas: members, NextReplica: 6})
+		}
+	}
+	for i, descs := range hosted {
+		// A disk that can crash copies a whole segment of the log on each sync.
+		c.addNode(ranges.NodeID(i+1), version.Latest, replica.State{Applied: replica.Origin}, func(n *node) { n.disk = vfs.NewMem() }, descs...)
+		n := c.nodes[i]
+		n.Peers.Hooks.Dispatch = func(m *consensus.Message, from *peer.Link) {
+			c.received++
+			n.dispatch(m, from)
+		}
+	}
+	return c
+}
+
 func (c *crowd) prefer(regions ...string) {
-	table, err := placement.NewTable([]placement.Policy{{Prefix: []byte("k"), Regions: regions}})
+	c.place(placement.Policy{Prefix: []byte("k"), Regions: regions})
+}
+
+func (c *crowd) place(policies ...placement.Policy) {
+	table, err := placement.NewTable(policies)
 	c.must(err)
 	for _, n := range c.nodes {
 		n.Replicas.SetPlacement(table)
@@ -76,14 +99,20 @@ func (c *crowd) serve(length time.Duration) {
 	}
 }
 
-// spent returns what the stores have used so far. The second is the successor, and the third is one of its voters.
+// spent returns what the stores have used so far. Of five, the second is the successor.
 func (c *crowd) spent() map[string]float64 {
 	var memory runtime.MemStats
 	runtime.ReadMemStats(&memory)
-	return map[string]float64{
-		"holder-µs": float64(c.nodes[0].busy.Microseconds()), "successor-µs": float64(c.nodes[1].busy.Microseconds()), "voter-µs": float64(c.nodes[2].busy.Microseconds()),
-		"messages": float64(c.received), "allocs": float64(memory.Mallocs), "B": float64(memory.TotalAlloc),
+	spent := map[string]float64{"messages": float64(c.received), "allocs": float64(memory.Mallocs), "B": float64(memory.TotalAlloc)}
+	for _, n := range c.nodes {
+		spent["loop-µs"] += float64(n.busy.Microseconds())
+		spent["reviews"] += float64(n.loop.Counters.Reviews)
+		spent["campaigns"] += float64(n.loop.Counters.Campaigns)
 	}
+	if len(c.nodes) == 5 {
+		spent["successor-µs"] = float64(c.nodes[1].busy.Microseconds())
+	}
+	return spent
 }
 
 // benchmarkChange reports what it costs, for each range, when change gives the second store the leases of the first.
@@ -100,15 +129,18 @@ func benchmarkChange(b *testing.B, change, undo func(*crowd)) {
 	})
 }
 
-// reportMedians reports what the event costs for each range. What comes before and after it is not counted.
+// reportMedians reports what the event costs for each range. What comes before and after it is not counted,
+// and pprof's -tagfocus=event leaves it out of a profile.
 func (c *crowd) reportMedians(b *testing.B, prepare, event, undo func()) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	costs := map[string][]float64{}
 	for b.Loop() {
 		prepare()
 		before := c.spent()
-		event()
+		pprof.Do(b.Context(), pprof.Labels("phase", "event"), func(context.Context) { event() })
 		for unit, after := range c.spent() {
-			costs[unit] = append(costs[unit], (after-before[unit])/float64(c.ranges))
+			costs[unit] = append(costs[unit], (after-before[unit])/float64(c.per))
 		}
 		undo()
 	}

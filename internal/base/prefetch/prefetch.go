@@ -24,6 +24,12 @@ func Value[T any](p *T) {
 	}
 }
 
+// Between fetches the fields of one struct from *first up to *end, which it leaves out.
+func Between[F, E any](first *F, end *E) {
+	start := uintptr(unsafe.Pointer(first))
+	lines(start, min(uintptr(unsafe.Pointer(end))-start, maxBytes))
+}
+
 // Slice fetches the elements of s, or the first ones if it is long.
 func Slice[T any](s []T) {
 	if len(s) > 0 {
@@ -41,7 +47,7 @@ func End[T any](s []T) { Slice(s[max(len(s)-1, 0):min(len(s)+1, cap(s))]) }
 type Depth int
 
 // depths is enough to get from a replica to the data of an entry in its log.
-const depths Depth = 5
+const depths Depth = 4
 
 // All calls fetch for every item at each depth in turn. By the time that it comes back to an
 // item, the pointers that it needs have had time to arrive.

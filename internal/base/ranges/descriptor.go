@@ -69,17 +69,20 @@ func (d *Descriptor) Prefetch(depth prefetch.Depth) {
 
 // Replica returns the member with the given ID.
 func (d *Descriptor) Replica(id ReplicaID) (Replica, bool) {
-	return d.find(func(r Replica) bool { return r.ID == id })
+	for i := range d.Replicas {
+		if d.Replicas[i].ID == id {
+			return d.Replicas[i], true
+		}
+	}
+	return Replica{}, false
 }
 
 // On returns the member on the given node.
 func (d *Descriptor) On(node NodeID) (Replica, bool) {
-	return d.find(func(r Replica) bool { return r.Node == node })
-}
-
-func (d *Descriptor) find(match func(Replica) bool) (Replica, bool) {
-	if i := slices.IndexFunc(d.Replicas, match); i >= 0 {
-		return d.Replicas[i], true
+	for i := range d.Replicas {
+		if d.Replicas[i].Node == node {
+			return d.Replicas[i], true
+		}
 	}
 	return Replica{}, false
 }
@@ -132,14 +135,31 @@ func (d *Descriptor) Proto() *api.Range {
 	return p
 }
 
+// packed has room for the usual members and bounds beside their descriptor. A node looks at thousands of
+// descriptors in turn, and each allocation of one would be on a page of its own.
+type packed struct {
+	Descriptor
+	replicas [5]Replica
+	keys     [64]byte
+}
+
 // FromProto is the inverse of Proto. The result shares no memory with p.
 func FromProto(p *api.Range) *Descriptor {
-	d := &Descriptor{
-		ID: ID(p.GetId()), Space: p.GetSpace(),
-		Span:       keys.Span{Start: slices.Clone(p.GetStart()), End: slices.Clone(p.GetEnd())},
-		Generation: p.GetGeneration(), NextReplica: ReplicaID(p.GetNextReplicaId()),
-		Replicas: make([]Replica, len(p.GetReplicas())), Recoveries: recoveriesFromProto(p.GetRecoveries()),
+	room := &packed{Descriptor: Descriptor{
+		ID: ID(p.GetId()), Space: p.GetSpace(), Generation: p.GetGeneration(), NextReplica: ReplicaID(p.GetNextReplicaId()),
+		Recoveries: recoveriesFromProto(p.GetRecoveries()),
+	}}
+	d, free := &room.Descriptor, room.keys[:0]
+	clone := func(key []byte) []byte {
+		if len(key) == 0 || len(key) > cap(free) {
+			return slices.Clone(key)
+		}
+		key = append(free, key...)
+		free = key[len(key):]
+		return slices.Clip(key)
 	}
+	count := len(p.GetReplicas())
+	d.Span, d.Replicas = keys.Span{Start: clone(p.GetStart()), End: clone(p.GetEnd())}, slices.Grow(room.replicas[:0], count)[:count:count]
 	for i, r := range p.GetReplicas() {
 		d.Replicas[i] = Replica{
 			ID: ReplicaID(r.GetId()), Node: NodeID(r.GetNodeId()),

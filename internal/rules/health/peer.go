@@ -216,7 +216,12 @@ func (p *Peer) quiet(now clock.Mono, extension time.Duration) time.Duration {
 func (p *Peer) Quiet(now clock.Mono) time.Duration { return p.quiet(now, p.TimeoutExtension) }
 
 // Excused returns how much TimeoutExtension has taken off Quiet.
-func (p *Peer) Excused(now clock.Mono) time.Duration { return p.quiet(now, 0) - p.Quiet(now) }
+func (p *Peer) Excused(now clock.Mono) time.Duration {
+	if p.TimeoutExtension == 0 {
+		return 0
+	}
+	return p.quiet(now, 0) - p.Quiet(now)
+}
 
 // FramesUntil returns when the peer falls silent for want of frames, however timely its quick heartbeats.
 func (p *Peer) FramesUntil() clock.Mono {

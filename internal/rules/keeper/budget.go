@@ -25,14 +25,20 @@ type Urgency struct {
 // first; then missing leases, those that are this node's to take first, then those
 // with callers and then the busiest; then moves.
 func (u Urgency) Compare(other Urgency) int {
-	return cmp.Or(
-		compareBool(other.System, u.System),
-		cmp.Compare(u.Action, other.Action),
-		cmp.Compare(u.Lapses, other.Lapses),
-		cmp.Compare(u.Rank, other.Rank),
-		compareBool(other.Awaited, u.Awaited),
-		cmp.Compare(other.Load, u.Load),
-	)
+	switch {
+	case u.System != other.System:
+		return compareBool(other.System, u.System)
+	case u.Action != other.Action:
+		return cmp.Compare(u.Action, other.Action)
+	case u.Lapses != other.Lapses:
+		return cmp.Compare(u.Lapses, other.Lapses)
+	case u.Rank != other.Rank:
+		return cmp.Compare(u.Rank, other.Rank)
+	case u.Awaited != other.Awaited:
+		return compareBool(other.Awaited, u.Awaited)
+	default:
+		return cmp.Compare(other.Load, u.Load)
+	}
 }
 
 // Budget limits how much the keeper starts at once. What it refuses is asked

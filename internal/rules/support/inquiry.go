@@ -42,6 +42,9 @@ func (in *Inquiry) Hear(q Question, voter ranges.ReplicaID, due clock.Mono) bool
 		return false
 	}
 	in.Forget(voter)
+	if in.answers == nil {
+		in.answers = make([]answer, 0, 5)
+	}
 	in.answers = append(in.answers, answer{voter, due})
 	return true
 }

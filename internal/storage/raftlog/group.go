@@ -36,6 +36,9 @@ type Group struct {
 	terms []replica.Position
 	// cache holds the Data of the last len(cache) entries.
 	cache [][]byte
+	// Those two begin in these arrays, which are all that most groups need.
+	fewTerms [2]replica.Position
+	fewData  [3][]byte
 
 	dropped bool
 	// adrift is set during replay while the records that led up to the first entry
@@ -56,7 +59,7 @@ const (
 	shortCache = 32
 	// The index grows by a quarter and this much. Doubling would leave a third of
 	// the node's largest structure unused.
-	slotGrowth = 4
+	slotGrowth = 8
 )
 
 // HardState returns the last one appended.
@@ -85,6 +88,9 @@ func (g *Group) term(index uint64) uint64 {
 
 // termsThrough counts the terms that begin at or before index.
 func (g *Group) termsThrough(index uint64) int {
+	if n := len(g.terms); n == 0 || g.terms[n-1].Index <= index {
+		return n
+	}
 	return sort.Search(len(g.terms), func(i int) bool { return g.terms[i].Index > index })
 }
 
@@ -120,7 +126,7 @@ func (g *Group) Append(hs HardState, entries []Entry) {
 			panic(fmt.Sprintf("raftlog: %+v: entry %d follows %d", g.key, e.Index, g.Last()))
 		}
 		g.push(e.Term, w.addEntry(e))
-		g.cache = append(g.cache, e.Data)
+		g.keep(e.Data)
 	}
 	g.log.active().written += len(entries)
 }
@@ -188,7 +194,7 @@ func (g *Group) uncache(through uint64) {
 	n := int(through - g.released())
 	switch {
 	case n == len(g.cache) && cap(g.cache) > shortCache:
-		g.cache = nil
+		g.emptyCache()
 	case len(g.cache)-n <= shortCache:
 		g.cache = slices.Delete(g.cache, 0, n)
 	default:
@@ -238,8 +244,22 @@ func (g *Group) advance(base replica.Position) {
 
 func (g *Group) reset(base replica.Position) {
 	g.unindex(g.slots)
-	g.slots, g.terms, g.cache = nil, nil, nil
+	g.slots, g.terms = nil, g.fewTerms[:0]
+	g.emptyCache()
 	g.base, g.adrift = base, false
+}
+
+func (g *Group) emptyCache() {
+	clear(g.fewData[:])
+	g.cache = g.fewData[:0]
+}
+
+// keep caches the data of the entry that has just been pushed.
+func (g *Group) keep(data []byte) {
+	moves := len(g.cache) == cap(g.cache)
+	if g.cache = append(g.cache, data); moves {
+		clear(g.fewData[:]) // Or it would keep their frames in memory.
+	}
 }
 
 func (g *Group) unindex(slots []slot) {

@@ -20,6 +20,7 @@ import (
 	"sync"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
 )
 
 var (
@@ -110,7 +111,9 @@ func (l *Log) find(key Key) (int, bool) {
 func (l *Log) Group(key Key) *Group {
 	i, found := l.find(key)
 	if !found {
-		l.groups = slices.Insert(l.groups, i, &Group{log: l, key: key})
+		g := &Group{log: l, key: key}
+		g.reset(replica.Position{})
+		l.groups = slices.Insert(l.groups, i, g)
 	}
 	return l.groups[i]
 }

@@ -9,11 +9,16 @@ func (g *Group) Prefetch(depth prefetch.Depth) {
 		prefetch.Value(g)
 	case 1:
 		prefetch.End(g.slots)
-		prefetch.End(g.terms)
-		prefetch.End(g.cache)
+		if cap(g.terms) > len(g.fewTerms) {
+			prefetch.End(g.terms)
+		}
+		if cap(g.cache) > len(g.fewData) {
+			prefetch.End(g.cache)
+		}
+		fallthrough
 	case 2:
 		// A follower applies an entry only when the next one tells it of the commit, which may be seconds later.
-		if len(g.cache) > 0 {
+		if inline := cap(g.cache) <= len(g.fewData); len(g.cache) > 0 && inline == (depth == 1) {
 			prefetch.Slice(g.cache[0])
 		}
 	}

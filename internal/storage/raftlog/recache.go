@@ -29,4 +29,5 @@ func (g *Group) Recache(entries []Entry) {
 		data[i] = entries[i].Data
 	}
 	g.cache = slices.Concat(data, g.cache)
+	clear(g.fewData[:])
 }

@@ -287,7 +287,7 @@ func (r *replayer) entries(g *Group, end address) {
 		at := address{end.segment, end.offset - uint32(e.trailing+len(e.Data))}
 		g.push(e.Term, slot{at, shapeOf(e.Entry), checksum(e.Data)})
 		if e.Index > applied {
-			g.cache = append(g.cache, bytes.Clone(e.Data)) // A view would pin the whole segment.
+			g.keep(bytes.Clone(e.Data)) // A view would pin the whole segment.
 		}
 	}
 	r.log.active().written += len(entries)

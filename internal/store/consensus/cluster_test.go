@@ -80,7 +80,8 @@ func (c *cluster) start(id ranges.ReplicaID, fs *vfs.MemFS, state replica.State)
 	log, err := raftlog.Open(fs, "log", func(raftlog.Key) uint64 { return state.Applied.Index }, raftlog.Options{})
 	c.must(err)
 	n := &node{cluster: c, id: id, fs: fs, state: state}
-	n.Group, err = NewHost(log).Open(&n.state, id, n)
+	n.Group = new(Group)
+	err = n.Open(NewHost(log), &n.state, id, n)
 	c.must(err)
 	c.nodes[id] = n
 	return n

@@ -159,7 +159,7 @@ func TestStateBehindTheLogsStartIsCorrupt(t *testing.T) {
 	c := newCluster(t, 1)
 	n := c.start(1, vfs.NewCrashableMem(), replica.State{Desc: c.desc, Applied: replica.Position{Index: 2, Term: 1}})
 	origin := c.origin()
-	if _, err := n.host.Open(&origin, 1, n); !errors.Is(err, raftlog.ErrCorrupt) {
+	if err := new(Group).Open(n.host, &origin, 1, n); !errors.Is(err, raftlog.ErrCorrupt) {
 		t.Errorf("got %v", err)
 	}
 }

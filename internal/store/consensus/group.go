@@ -50,7 +50,7 @@ type Standing struct {
 	Leader ranges.ReplicaID
 }
 
-// Group is one replica's part in its range's Raft group.
+// Group is one replica's part in its range's Raft group. It is meant to be a field of its owner, and must not be copied once it is open.
 type Group struct {
 	host  *Host
 	owner Owner
@@ -85,24 +85,25 @@ type Group struct {
 // or on another branch of it, after a snapshot or a split.
 // Such a log is discarded: all of it is either covered by
 // the state or can never commit. Its term and vote are kept.
-func (h *Host) Open(state *replica.State, self ranges.ReplicaID, owner Owner) (*Group, error) {
-	g := &Group{host: h, owner: owner, key: raftlog.Key{Range: state.Desc.ID, Replica: self}}
+func (g *Group) Open(h *Host, state *replica.State, self ranges.ReplicaID, owner Owner) error {
+	*g = Group{host: h, owner: owner, key: raftlog.Key{Range: state.Desc.ID, Replica: self}}
 	if !state.Desc.System() {
 		g.class = 1
 	}
 	log, applied := h.log.Group(g.key), state.Applied
 	if base := log.Base(); base.Index > applied.Index {
-		return nil, fmt.Errorf("%w: range %d has state through entry %d and a log from entry %d", raftlog.ErrCorrupt, g.key.Range, applied.Index, base.Index+1)
+		return fmt.Errorf("%w: range %d has state through entry %d and a log from entry %d", raftlog.ErrCorrupt, g.key.Range, applied.Index, base.Index+1)
 	}
 	if term, ok := log.Term(applied.Index); !ok || term != applied.Term {
 		log.Reset(applied)
 	}
 	log.Release(applied.Index)
 	g.storage = storage{log: log, applied: applied.Index, opened: h.now}
+	g.storage.stamps = g.storage.fewStamps[:0]
 	g.node.Start((*raftHost)(g), log, self, state.Desc, applied)
 	g.standing.Term = g.node.Term()
 	g.touch()
-	return g, nil
+	return nil
 }
 
 // Close stops the group. Its log stays, for the next Open or until it is dropped.

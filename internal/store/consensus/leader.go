@@ -27,6 +27,12 @@ func (g *Group) Ping(follower ranges.ReplicaID) {
 	}
 }
 
+// Resume stands in for Ping if appends for the follower have been dropped, and it lacks at most maxBytes. It reports
+// whether that is so. The caller then sends those entries with StartLoad, unless that finds them in memory.
+func (g *Group) Resume(follower ranges.ReplicaID, maxBytes int) bool {
+	return !g.closed && g.node.Resume(follower, maxBytes)
+}
+
 // Transfer hands leadership to target once it has the whole log. Until that
 // happens, or Transfer names this replica, nothing may be proposed.
 func (g *Group) Transfer(target ranges.ReplicaID) {
@@ -38,6 +44,9 @@ func (g *Group) Transfer(target ranges.ReplicaID) {
 func (g *Group) Installed(follower ranges.ReplicaID, index uint64) {
 	g.act(func(n *raft.Node) { n.Installed(follower, index) })
 }
+
+// AllMatch reports whether every follower has acknowledged a leader's whole log.
+func (g *Group) AllMatch() bool { return g.node.AllMatch() }
 
 // Follower is what a leader knows of another replica's log.
 type Follower = raft.Progress

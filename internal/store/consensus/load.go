@@ -38,6 +38,7 @@ func (g *Group) StartLoad(follower ranges.ReplicaID) *Load {
 			return g.loadFrom(f.Next, follower)
 		}
 	}
+	g.touch() // Whatever it lacks may be in memory.
 	return nil
 }
 

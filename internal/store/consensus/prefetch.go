@@ -6,11 +6,14 @@ import "tallybrook.example/leasekeeper/internal/base/prefetch"
 func (g *Group) Prefetch(depth prefetch.Depth) {
 	switch depth {
 	case 0:
-		prefetch.Value(g)
+		prefetch.Between(g, &g.node)
+		g.node.Prefetch()
 		return
 	case 1:
 		g.node.PrefetchMembers()
-		prefetch.End(g.storage.stamps)
+		if cap(g.storage.stamps) > len(g.storage.fewStamps) {
+			prefetch.End(g.storage.stamps)
+		}
 	}
 	g.storage.log.Prefetch(depth - 1)
 }

@@ -18,8 +18,9 @@ type storage struct {
 	applied uint64
 	// stamps says when each run of unapplied entries was appended, in index order.
 	// Entries before the first were in the log when the group was opened.
-	stamps []stamp
-	opened clock.Mono
+	stamps    []stamp
+	fewStamps [2]stamp
+	opened    clock.Mono
 
 	// loaded has entries that were read back from the disk, only while they are being sent.
 	loaded []raftlog.Entry

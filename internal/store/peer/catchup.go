@@ -83,5 +83,5 @@ type pings struct {
 	lastAt  clock.Mono
 }
 
-// NotePing follows a ping for a replica that was without a working leader.
+// NotePing follows a ping, or an append in its place, for a replica that was without a working leader.
 func (s *Set) NotePing() { s.pings.lastAt = s.loop.Now.Mono }

@@ -25,7 +25,7 @@ func (s *Set) ClaimOf(node ranges.NodeID) proof.Claim {
 	if node == s.loop.Node {
 		return s.Claims.Own
 	}
-	if l := s.Links.Find(node); l != nil {
+	if l := s.Link(node); l != nil {
 		return l.Claim
 	}
 	return proof.Claim{}

@@ -35,6 +35,8 @@ type Set struct {
 
 	Frames    loop.Queue[Arrival]
 	Published Published
+	// found has the links that were last looked up, by the low bits of their nodes' IDs.
+	found [foundLinks]*Link
 	// decoded is reused by receiveMessages.
 	decoded [prefetch.Batch]consensus.Message
 }

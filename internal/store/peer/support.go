@@ -20,6 +20,15 @@ type Supporters struct {
 	Self    ranges.ReplicaID
 	streaks []supporter
 	Doubts  proof.Doubts
+	// few holds the streaks of a range that has no more members than usual.
+	few [4]supporter
+}
+
+// NewSupporters returns some with no streaks.
+func NewSupporters(self ranges.ReplicaID, doubts proof.Doubts) *Supporters {
+	v := &Supporters{Self: self, Doubts: doubts}
+	v.streaks = v.few[:0]
+	return v
 }
 
 // Add counts the present streak of the peer that has the given replica.

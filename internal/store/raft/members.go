@@ -37,8 +37,8 @@ func (n *Node) SetMembership(desc *ranges.Descriptor) {
 	if self, member := desc.Replica(n.self); n.role == Leader && (!member || !self.Votes()) {
 		n.follow(n.hard.Term, 0)
 	}
-	old := n.members
-	n.desc, n.members = desc, make([]member, 0, len(desc.Replicas))
+	old := slices.Clone(n.members)
+	n.desc, n.members = desc, n.few[:0]
 	for _, r := range desc.Replicas {
 		m := member{id: r.ID, progress: progress{next: n.sendable() + 1, mode: probing, asked: true, priority: Urgent}}
 		if i := slices.IndexFunc(old, func(m member) bool { return m.id == r.ID }); i >= 0 {

@@ -44,7 +44,7 @@ const (
 	Leader
 )
 
-// Node is one replica.
+// Node is one replica. It must not be copied once it has started.
 type Node struct {
 	host Host
 	log  *raftlog.Group
@@ -53,6 +53,8 @@ type Node struct {
 	// members is in the order of desc.Replicas, and has no pointers. A follower never reads it.
 	members []member
 	row
+	// few holds the members of a range that has no more than usual.
+	few [5]member
 }
 
 // row is what a replica knows of itself. It has no pointers.
@@ -88,7 +90,10 @@ func (n *Node) Start(host Host, log *raftlog.Group, self ranges.ReplicaID, desc 
 	n.SetMembership(desc)
 }
 
-// PrefetchMembers fetches what a leader or a candidate reads beyond the Node itself.
+// Prefetch fetches what a follower reads.
+func (n *Node) Prefetch() { prefetch.Between(n, &n.few) }
+
+// PrefetchMembers fetches what a leader or a candidate reads beyond that.
 func (n *Node) PrefetchMembers() {
 	if n.role != Follower {
 		prefetch.Slice(n.members)

@@ -203,6 +203,29 @@ func (n *Node) Ping(id ranges.ReplicaID) {
 	n.host.Send(Message{Kind: Ping, Priority: Urgent, From: n.self, To: id, Term: n.hard.Term, Commit: min(m.match, n.hard.Commit), Index: n.hard.Commit})
 }
 
+// Resume does without a ping, if appends for the follower have been dropped and the entries that it probably lacks
+// are small. The next Flush then probes with those. It reports false if it has changed nothing.
+func (n *Node) Resume(id ranges.ReplicaID, maxBytes int) bool {
+	m := n.follower(id)
+	if m == nil || !m.skipped || m.mode == probing {
+		return false
+	}
+	has := m.match
+	if m.mode == opening {
+		has = n.first - 1
+	}
+	if has < n.log.Base().Index || n.last.Index-has > uint64(maxBytes/EntryOverhead) {
+		return false
+	}
+	if bytes, entries := n.log.SizeBetween(has, n.last.Index); bytes+entries*EntryOverhead > maxBytes {
+		return false
+	}
+	m.probe(has + 1)
+	m.skipped = false
+	n.retry(m)
+	return true
+}
+
 // Retry does what the follower's answer to a ping would.
 func (n *Node) Retry(id ranges.ReplicaID) {
 	if m := n.follower(id); m != nil {
@@ -228,6 +251,16 @@ func (n *Node) Installed(id ranges.ReplicaID, index uint64) {
 func (n *Node) Skipped(id ranges.ReplicaID) bool {
 	m := n.follower(id)
 	return m != nil && m.skipped
+}
+
+// AllMatch reports whether a leader streams to every follower, and each has acknowledged its whole log.
+func (n *Node) AllMatch() bool {
+	for i := range n.members {
+		if m := &n.members[i]; m.id != n.self && (m.mode != streaming || m.match < n.last.Index) {
+			return false
+		}
+	}
+	return true
 }
 
 // Progress is what a leader knows of another replica's log.

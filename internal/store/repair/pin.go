@@ -8,6 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store/apply"
 	"tallybrook.example/leasekeeper/internal/store/loop"
+	"tallybrook.example/leasekeeper/internal/store/replicas"
 )
 
 var errUnpinned = errors.New("the replica was closed before it could be read")
@@ -31,12 +32,18 @@ func (r *Upkeep) PinAt(index uint64, ready func(error)) *Pin {
 	p := &Pin{replica: r, index: index, ready: ready}
 	r.service.pins = append(r.service.pins, p)
 	r.awaited = append(r.awaited, p)
-	r.TakePins()
+	r.takePins()
 	return p
 }
 
 // TakePins follows each applied entry.
-func (r *Upkeep) TakePins() {
+func (s *Service) TakePins(r *replicas.Replica) {
+	if len(s.pins) > 0 {
+		Of(r).takePins()
+	}
+}
+
+func (r *Upkeep) takePins() {
 	if len(r.awaited) == 0 || r.Closed {
 		return
 	}

@@ -11,7 +11,7 @@ import (
 
 // auditShared panics unless a review of the replica agrees with what its cohort has decided.
 func (r *Replica) auditShared(shared keeper.Decision) {
-	nodes, now := r.Set.schedule.nodes, r.Set.Loop.Now.Mono
+	nodes, now := r.Set.schedule.memo.nodes, r.Set.Loop.Now.Mono
 	if !keeper.Agrees(shared, r.facts(), nodes, now) || len(r.missingNames()) > 0 {
 		r.failAudit(fmt.Sprintf("its cohort decides %+v", shared), keeper.Decide(r.facts(), nodes, now))
 	}

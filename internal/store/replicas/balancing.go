@@ -84,7 +84,7 @@ func (s *Set) chooseHeirs() {
 	for r := range s.rows.LedBy(s.Loop.Node) {
 		if r.Holding() {
 			if t := r.LeaderState; r.rate() > 0 || t.heirs != (lease.Heirs{}) {
-				leases = append(leases, balance.Lease{Desc: r.State.Desc, Preferred: s.placement.Preferred(r.State.Desc), Load: t.counted, Heirs: t.heirs})
+				leases = append(leases, balance.Lease{Desc: r.State.Desc, Preferred: r.preferred(), Load: t.counted, Heirs: t.heirs})
 			}
 		}
 	}

@@ -21,6 +21,9 @@ import (
 // Its cost is counted in bytes of entries. A ping or a load counts for the bytes that take as much CPU.
 const (
 	pingCost, loadCost = 1 << 10, 4 << 10
+	// A follower that has missed only fewBytes, which is a minute of renewals, is sent those in place of a ping.
+	// That halves its messages.
+	fewBytes = 1 << 10
 	// A batch takes its sender about 3 ms. It is larger than any one load, so that the busiest
 	// range cannot keep all the others waiting.
 	batchCost = 320 << 10
@@ -72,6 +75,8 @@ type lack struct {
 	lackRank
 	// An urgent one is in two queues, and taken from whichever reaches it first.
 	urgent, taken bool
+	// cost is that of its load, beyond the entries' bytes.
+	cost int
 }
 
 // lackRank orders one link's lacks.
@@ -147,11 +152,11 @@ func (r *Replica) queueLack(follower ranges.ReplicaID, rank lackRank) bool {
 	if slices.ContainsFunc(f.lacking, func(k *lack) bool { return k.follower == follower && k.ping == rank.ping }) {
 		return false
 	}
-	member, preferred := r.Member(follower), r.Set.placement.Preferred(r.State.Desc)
+	member, preferred := r.Member(follower), r.preferred()
 	rank.homeward = keeper.Preference(preferred, member.Region) < keeper.Preference(preferred, r.Member(r.Self).Region) &&
 		keeper.FirstAtHome(r.State.Desc, preferred, member, r.Set.schedule.nodes)
 	rank.load = r.Keeping.load.Rate()
-	k := &lack{replica: r, leaderState: r.LeaderState, follower: follower, link: r.Set.Peers.Links.Find(member.Node), lackRank: rank}
+	k := &lack{replica: r, leaderState: r.LeaderState, follower: follower, link: r.Set.Peers.Link(member.Node), lackRank: rank}
 	f.lacking = append(f.lacking, k)
 	r.Set.catchUps.debtTo(k.link).queue.add(k)
 	return true
@@ -191,8 +196,11 @@ func (b *catchUpBatch) add(k *lack, now clock.Mono) {
 	if k.taken || k.replica.LeaderState != k.leaderState {
 		return
 	}
-	k.taken = true
-	if k.ping {
+	switch k.taken, k.cost = true, loadCost; {
+	case !k.ping:
+	case k.link.Latest.Strain < health.Busy && k.replica.Group.Resume(k.follower, fewBytes):
+		k.ping, k.cost = false, pingCost
+	default:
 		k.unlist()
 		k.replica.Group.Ping(k.follower)
 		k.link.CatchUp.Sent(pingCost, now)
@@ -204,8 +212,8 @@ func (b *catchUpBatch) add(k *lack, now clock.Mono) {
 		k.unlist()
 		return
 	}
-	k.link.CatchUp.Reading += loadCost + load.Bytes()
-	b.lacks, b.loads, b.cost = append(b.lacks, k), append(b.loads, load), b.cost+loadCost+load.Bytes()
+	k.link.CatchUp.Reading += k.cost + load.Bytes()
+	b.lacks, b.loads, b.cost = append(b.lacks, k), append(b.loads, load), b.cost+k.cost+load.Bytes()
 }
 
 // StartCatchUps returns when to call it again, if that is not at the next event.
@@ -264,8 +272,8 @@ func (s *Set) readBack(b catchUpBatch) {
 			if damage := b.loads[i].Damage(); damage != nil && !k.replica.Closed {
 				s.LogDamaged(k.replica, damage)
 			}
-			k.link.CatchUp.Reading -= loadCost + b.loads[i].Bytes()
-			k.link.CatchUp.Sent(loadCost+b.loads[i].Finish(), s.Loop.Now.Mono)
+			k.link.CatchUp.Reading -= k.cost + b.loads[i].Bytes()
+			k.link.CatchUp.Sent(k.cost+b.loads[i].Finish(), s.Loop.Now.Mono)
 		}
 	})
 }

@@ -36,7 +36,7 @@ func (r *Replica) lastingReport() stats.Report {
 	report.Desc = d.joint
 	for _, member := range d.joint.Replicas {
 		if member.Role == api.Role_ROLE_OUTGOING {
-			healthy := r.Set.Peers.Node(member.Node).Condition != health.Silent
+			healthy := r.Set.Peers.ConditionOf(member.Node) != health.Silent
 			report.Followers = append(report.Followers, stats.FollowerReport{Replica: member, Healthy: healthy, CaughtUp: healthy})
 		}
 	}

@@ -139,7 +139,7 @@ func (r *Replica) electionExtension() time.Duration {
 // farthestTrip returns the longest round trip to a voter that is heard. It leaves out queues, which have their own allowance.
 func (r *Replica) farthestTrip() (longest time.Duration) {
 	for _, member := range r.State.Desc.Replicas {
-		if l := r.Set.Peers.Links.Find(member.Node); l != nil && member.Votes() && l.Condition() != health.Silent {
+		if l := r.Set.Peers.Link(member.Node); l != nil && member.Votes() && l.Condition() != health.Silent {
 			longest = max(longest, l.Distance())
 		}
 	}
@@ -166,8 +166,8 @@ func (r *Replica) Reclaim() {
 // the leader. They would grant a pre-vote, so asking for one would only cost a round trip.
 func (r *Replica) leaderSuspected() bool {
 	s, leader := r.Set, r.Leader()
-	return leader.ID != 0 && s.Peers.Node(leader.Node).Condition < health.Healthy && r.State.Desc.Majority(func(member ranges.Replica) bool {
-		l := s.Peers.Links.Find(member.Node)
+	return leader.ID != 0 && s.Peers.ConditionOf(leader.Node) < health.Healthy && r.State.Desc.Majority(func(member ranges.Replica) bool {
+		l := s.Peers.Link(member.Node)
 		return member.ID == r.Self || l != nil && l.Heartbeats.Suspects(leader.Node, s.Loop.Now.Mono)
 	})
 }
@@ -177,12 +177,12 @@ func (r *Replica) leaderSuspected() bool {
 // Those that are falling quiet themselves suggest that it is this node which has been cut off.
 func (r *Replica) campaignIsPremature() bool {
 	s, now := r.Set, r.Set.Loop.Now.Mono
-	leader := s.Peers.Links.Find(r.Leader().Node)
+	leader := s.Peers.Link(r.Leader().Node)
 	if leader == nil || !keeper.JustTimedOut(leader.QuickQuiet) {
 		return false
 	}
 	return !r.State.Desc.Majority(func(member ranges.Replica) bool {
-		l := s.Peers.Links.Find(member.Node)
+		l := s.Peers.Link(member.Node)
 		return l == nil || !keeper.Suspected(l.Quiet(now)) && !l.Heartbeats.Trusts(leader.Node, now)
 	})
 }

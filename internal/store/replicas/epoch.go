@@ -31,10 +31,9 @@ func (r *Replica) ProposeEpoch(forked bool, done func(error)) {
 // such entry, or else before the leader's own term. Entries of those terms win an election, but
 // do not show that the log has every acknowledged write.
 func (r *Replica) pendingOverride() (inherited uint64, before replica.Position) {
-	term, entries := r.Group.Standing().Term, []replica.Position{replica.Origin, r.State.Head, r.State.Applied}
+	term, entries := r.Group.Standing().Term, append(make([]replica.Position, 0, 8), replica.Origin, r.State.Head, r.State.Applied)
 	r.Group.Unapplied(func(e consensus.Entry) bool {
-		// Apply panics on an entry that cannot be decoded.
-		if c, _ := replica.DecodeCommand(e.Data); c.Kind == replica.NewEpoch {
+		if replica.KindOf(e.Data) == replica.NewEpoch {
 			inherited, term = e.Index, min(term, e.Term)
 		}
 		entries = append(entries, e.Position)

@@ -41,7 +41,7 @@ func (s *Set) PeersChanged(changes []peer.Change) {
 			leaders = append(leaders, c.Node)
 		}
 	}
-	for r := range s.rows.Concerned(leaders, peers) {
+	for r := range prefetched(s.rows.Concerned(leaders, peers)) {
 		r.hear(changes)
 	}
 }

@@ -35,9 +35,17 @@ type watch struct {
 	since, due  clock.Mono
 }
 
+// watchQueue is in order of time. Only a range with entries that some healthy follower may lack is ever there.
+type watchQueue struct {
+	// list has a zero replica where a watch has been called off. taken counts the watches that have left it.
+	list  []watch
+	taken int
+}
+
 // Followers is what a leader knows of them beyond what Raft does.
 type Followers struct {
-	watched bool
+	// watch numbers the range's watch among all that the node has had, from 1, or is zero.
+	watch int
 	// Behind lists those that failed the last check.
 	Behind []ranges.ReplicaID
 	// late lists those of them whose answers may only be queued.
@@ -49,19 +57,36 @@ type Followers struct {
 	// DamagedUntil says for how long each that has asked for a refill counts as damaged.
 	DamagedUntil map[ranges.ReplicaID]clock.Mono
 	quorum       quorum
+	// These hold Behind and the quorum's members, unless there are more than usual.
+	fewBehind, fewNear [4]ranges.ReplicaID
 }
 
 // WatchFollowers has a leader check, a little later, that its followers have its entries so far.
 func (r *Replica) WatchFollowers() {
-	if !r.LeaderState.Followers.watched {
+	if r.LeaderState.Followers.watch == 0 {
 		r.watchFor(r.Group.Last(), r.Set.Loop.Now.Mono)
 	}
 }
 
 func (r *Replica) watchFor(index uint64, since clock.Mono) {
 	s := r.Set
-	r.LeaderState.Followers.watched = true
-	s.watched = append(s.watched, watch{r, r.LeaderState, index, since, s.Loop.Now.Mono.Add(peer.FollowerCheck + s.Peers.Self.Lag.TimeoutExtension())})
+	q := &s.watched
+	q.list = append(q.list, watch{r, r.LeaderState, index, since, s.Loop.Now.Mono.Add(peer.FollowerCheck + s.Peers.Self.Lag.TimeoutExtension())})
+	r.LeaderState.Followers.watch = q.taken + len(q.list)
+}
+
+// checkEarly follows an acknowledgement. If no follower lacks anything, the check is made now, while the
+// replica is in the processor's cache.
+func (r *Replica) checkEarly() {
+	s, f := r.Set, &r.LeaderState.Followers
+	if f.watch == 0 || !r.Group.AllMatch() || slices.ContainsFunc(r.State.Desc.Replicas, func(member ranges.Replica) bool { return !r.proved(member) }) {
+		return
+	}
+	s.watched.list[f.watch-1-s.watched.taken].replica, f.watch = nil, 0
+	if len(f.Behind) > 0 || s.Loop.Now.Mono >= f.quorum.staleAt {
+		f.Behind, f.late = f.Behind[:0], f.late[:0]
+		r.chooseQuorum()
+	}
 }
 
 // FollowerStates is good until the next call for any replica.
@@ -80,24 +105,33 @@ func (s *Set) CheckFollowers() {
 			l.BehindAt = s.Loop.Now.Mono
 		}
 	}
-	for checked := 0; len(s.watched) > 0 && s.watched[0].due <= s.Loop.Now.Mono; checked++ {
-		if checked%prefetch.Batch == 0 {
-			s.prefetchWatched()
+	q, due := &s.watched, 0
+	for due < len(q.list) && q.list[due].due <= s.Loop.Now.Mono {
+		due++
+	}
+	for batch := range slices.Chunk(q.list[:due], prefetch.Batch) {
+		prefetch.All(batch, func(w watch, depth prefetch.Depth) {
+			if w.replica != nil {
+				w.replica.prefetchSteady(depth)
+			}
+		})
+		for _, w := range batch {
+			if w.replica != nil && w.replica.LeaderState == w.leaderState {
+				w.replica.check(w)
+			}
 		}
-		w := s.watched[0]
-		s.watched = s.watched[1:]
-		r := w.replica
-		if r.LeaderState != w.leaderState {
-			continue
-		}
-		r.LeaderState.Followers.watched = false
-		r.noteStragglers()
-		switch behind, awaited := r.findBehind(w); {
-		case awaited:
-			r.watchFor(w.index, w.since)
-		case behind || r.Group.Last() > w.index:
-			r.WatchFollowers()
-		}
+	}
+	q.list, q.taken = slices.Delete(q.list, 0, due), q.taken+due
+}
+
+func (r *Replica) check(w watch) {
+	r.LeaderState.Followers.watch = 0
+	r.noteStragglers()
+	switch behind, awaited := r.findBehind(w); {
+	case awaited:
+		r.watchFor(w.index, w.since)
+	case behind || r.Group.Last() > w.index:
+		r.WatchFollowers()
 	}
 }
 
@@ -111,7 +145,7 @@ func (r *Replica) findBehind(w watch) (behind, awaited bool) {
 			continue
 		}
 		f.Behind = append(f.Behind, follower.Replica)
-		l := s.Peers.Links.Find(r.Member(follower.Replica).Node)
+		l := s.Peers.Link(r.Member(follower.Replica).Node)
 		if l.Condition() == health.Silent {
 			continue // Its return is an event.
 		}
@@ -138,7 +172,7 @@ func (r *Replica) repair(follower ranges.ReplicaID) {
 	if f := &r.LeaderState.Followers; !slices.Contains(f.Behind, follower) {
 		f.Behind = append(f.Behind, follower)
 	}
-	r.Set.Peers.Links.Find(r.Member(follower).Node).BehindAt = r.Set.Loop.Now.Mono
+	r.Set.Peers.Link(r.Member(follower).Node).BehindAt = r.Set.Loop.Now.Mono
 	r.queuePing(follower)
 	r.hastenCatchUps()
 	r.WatchFollowers()
@@ -155,7 +189,7 @@ func (r *Replica) hastenSnapshot(id ranges.ReplicaID) {
 // filling reports whether a follower waits for a snapshot, and its node is taking others. A new leader would go to the back of that queue.
 func (r *Replica) filling() bool {
 	return slices.ContainsFunc(r.State.Desc.Replicas, func(member ranges.Replica) bool {
-		l := r.Set.Peers.Links.Find(member.Node)
+		l := r.Set.Peers.Link(member.Node)
 		return l != nil && l.QuickSnapshots && l.Condition() != health.Silent && member.Votes() && r.Upkeep.SnapshotWanted(member.ID)
 	})
 }
@@ -196,12 +230,12 @@ func (r *Replica) CaughtUp(f consensus.Follower) bool {
 	t := r.LeaderState
 	return f.Replicating && f.Match >= t.acquired && r.Group.Last()-f.Match <= r.takeOverLag(f.Replica) &&
 		r.Set.Loop.Now.Mono >= t.Followers.DamagedUntil[f.Replica] && r.enrolled(r.Member(f.Replica)) &&
-		!slices.Contains(t.Followers.Behind, f.Replica) && r.Set.Peers.Node(r.Member(f.Replica).Node).Condition >= health.Healthy
+		!slices.Contains(t.Followers.Behind, f.Replica) && r.Set.Peers.ConditionOf(r.Member(f.Replica).Node) >= health.Healthy
 }
 
 // takeOverLag returns how many entries a follower may lack and still be keeping up.
 func (r *Replica) takeOverLag(follower ranges.ReplicaID) uint64 {
-	return entriesInFlight(r.rate(), r.Set.Peers.Links.Find(r.Member(follower).Node).Distance())
+	return entriesInFlight(r.rate(), r.Set.Peers.Link(r.Member(follower).Node).Distance())
 }
 
 // entriesInFlight allows for appends and replies that each wait for a tick, and for one more tick of syncs and bursts.
@@ -212,6 +246,6 @@ func entriesInFlight(rate float64, trip time.Duration) uint64 {
 // MayTakeOver reports whether a lease sent to the follower would be served at once.
 func (r *Replica) MayTakeOver(id ranges.ReplicaID) bool {
 	s := r.Set
-	return s.Loop.Now.Mono >= max(r.Keeping.movesResumeAt, r.LeaderState.declinedUntil[id]) && !s.Peers.Links.Find(r.Member(id).Node).Out.Congested() &&
+	return s.Loop.Now.Mono >= max(r.Keeping.movesResumeAt, r.LeaderState.declinedUntil[id]) && !s.Peers.Link(r.Member(id).Node).Out.Congested() &&
 		slices.ContainsFunc(r.FollowerStates(), func(f consensus.Follower) bool { return f.Replica == id && r.CaughtUp(f) })
 }

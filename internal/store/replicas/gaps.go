@@ -9,6 +9,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/store/peer"
+	"tallybrook.example/leasekeeper/internal/store/rows"
 	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
@@ -21,8 +22,6 @@ type gap struct {
 	measure.Takeover
 	// timed means that the replica has seen a lease, and so sees each gap's start.
 	timed bool
-	// listed means that it is in Set.gaps.
-	listed bool
 }
 
 // leased reports whether the range is served, as far as the replica can tell.
@@ -31,7 +30,7 @@ func (r *Replica) leased() bool {
 		return r.Serving()
 	}
 	held := r.State.Lease
-	return r.Keeping.Reason == keeper.Learning || r.Keeping.Reason == keeper.CatchingUp && r.Set.Peers.Node(r.Leader().Node).Condition >= health.Healthy ||
+	return r.Keeping.Reason == keeper.Learning || r.Keeping.Reason == keeper.CatchingUp && r.Set.Peers.ConditionOf(r.Leader().Node) >= health.Healthy ||
 		r.Keeping.Reason == keeper.Following && held.Held() && held.Term == r.Group.Standing().Term
 }
 
@@ -45,14 +44,12 @@ func (r *Replica) watchGap() {
 		g.Began = s.Loop.Now.Mono
 		// Clients have been waiting since the holder fell quiet, not since we noticed.
 		if held := r.State.Lease; g.timed && held.Held() && held.Holder.Replica != r.Self {
-			if l := s.Peers.Links.Find(r.Member(held.Holder.Replica).Node); l != nil && l.Quiet(g.Began) >= peer.RedirectQuiet {
+			if l := s.Peers.Link(r.Member(held.Holder.Replica).Node); l != nil && l.Quiet(g.Began) >= peer.RedirectQuiet {
 				g.Began = max(l.Heard(), g.Began.Add(-2*health.Silence), s.Peers.Self.StartedAt)
 			}
 		}
 		g.Finish(measure.Detection, s.Loop.Now.Mono)
-		if !g.listed {
-			g.listed, s.gaps.next = true, append(s.gaps.next, r)
-		}
+		s.rows.SetGap(r.Keeping.row, g.Began)
 	}
 }
 
@@ -70,54 +67,55 @@ func (r *Replica) closeGap() {
 		}
 		histograms[r.State.Desc.Space].Add(s.Loop.Now.Mono.Sub(g.Began), 1)
 	}
-	g.Takeover, g.timed = measure.Takeover{}, true
+	if g.Began != 0 {
+		g.Takeover = measure.Takeover{}
+		s.rows.SetGap(r.Keeping.row, 0)
+	}
+	g.timed = true
 }
 
 // handedOver reports whether the lease was acquired after the given time, from a
 // holder that had released it.
 func (r *Replica) handedOver(after clock.Mono) bool {
-	n, now := len(r.history), r.Set.Loop.Now
-	return n >= 2 && r.history[n-2].Released && now.Wall.Sub(r.history[n-1].At) <= now.Mono.Sub(after)+health.Tick
+	h, now := &r.history, r.Set.Loop.Now
+	return h.count >= 2 && h.before(1).Released && now.Wall.Sub(h.before(0).At) <= now.Mono.Sub(after)+health.Tick
 }
 
-// GapsPerTick bounds the cost of counting. It is highest when no range has a lease,
-// and the loop has least to spare.
-const GapsPerTick = 1024
+// GapsPerTick bounds the replicas that are asked whether their gaps have ended without a word to the keeper.
+// Most are there to ask when no range has a lease, and the loop has least to spare.
+const GapsPerTick = 256
 
 // gapCount goes round the replicas that have gaps.
 type gapCount struct {
-	// left has yet to be visited in this round, and next waits for the one after.
-	left, next []*Replica
-	// sums is of this round so far, and whole of the last that ended.
-	sums, whole [2]stats.Gaps
+	// asked is the last row to have been asked, or zero at the end of a round.
+	asked rows.Row
+	sums  [2]stats.Gaps
 	// takeovers have yet to be logged.
 	takeovers measure.Takeovers
 }
 
-// SumGaps also closes those that ended without a word to the keeper.
-func (s *Set) SumGaps() [2]stats.Gaps {
-	c := &s.gaps
-	c.takeovers.Log(s.Loop.Logger, s.Loop.Now.Mono)
-	if len(c.left) == 0 {
-		c.left, c.next, c.sums = c.next, nil, [2]stats.Gaps{}
-	}
-	turn := c.left[:min(len(c.left), GapsPerTick)]
-	for _, r := range turn {
-		g := &r.gap
-		if !r.Closed {
-			r.watchGap()
+// SumGaps runs on each tick.
+func (s *Set) SumGaps() (sums [2]stats.Gaps) {
+	c, now := &s.gaps, s.Loop.Now.Mono
+	c.takeovers.Log(s.Loop.Logger, now)
+	left := GapsPerTick
+	for row, began := range s.rows.Gaps() {
+		if left > 0 && row > c.asked && s.rows.Stance(row) != rows.Stranded {
+			r := s.rows.Owner(row)
+			left, c.asked = left-1, row
+			if r.watchGap(); r.gap.Began == 0 {
+				continue
+			}
 		}
-		if g.listed = !r.Closed && g.Began != 0; g.listed {
-			sum := &c.sums[r.State.Desc.Space]
-			sum.Ranges, sum.Oldest = sum.Ranges+1, max(sum.Oldest, s.Loop.Now.Mono.Sub(g.Began))
-			c.next = append(c.next, r)
-		}
+		sum := &sums[s.rows.Cohort(row).Desc.Space]
+		sum.Ranges, sum.Oldest = sum.Ranges+1, max(sum.Oldest, now.Sub(began))
 	}
-	if c.left = c.left[len(turn):]; len(c.left) == 0 {
-		s.logGaps(c.whole, c.sums)
-		c.whole = c.sums
+	if left > 0 {
+		c.asked = 0
 	}
-	return c.whole
+	s.logGaps(c.sums, sums)
+	c.sums = sums
+	return sums
 }
 
 // logGaps speaks once for all ranges, when a gap has lasted and when none has.

@@ -1,8 +1,6 @@
 package replicas
 
 import (
-	"slices"
-
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/store/stats"
 )
@@ -12,8 +10,23 @@ const (
 	CauseSplit    = "the range was split off"
 )
 
-// history is a replica's latest lease changes since its process started, oldest first.
-type history []stats.LeaseChange
+// history is a replica's latest lease changes since its process started.
+type history struct {
+	// count is how many there have been. The next replaces the oldest in ring.
+	count int
+	ring  [historyLength]stats.LeaseChange
+}
+
+// before returns the change that n others have followed.
+func (h *history) before(n int) *stats.LeaseChange { return &h.ring[(h.count-1-n)%historyLength] }
+
+// all returns them oldest first.
+func (h *history) all() (changes []stats.LeaseChange) {
+	for n := min(h.count, historyLength) - 1; n >= 0; n-- {
+		changes = append(changes, *h.before(n))
+	}
+	return changes
+}
 
 // record notes the change that has just made the applied lease.
 func (r *Replica) record() {
@@ -25,16 +38,14 @@ func (r *Replica) record() {
 	if now.Holder == (lease.Holder{Replica: r.Self, Process: r.Set.Loop.Process}) {
 		change.Cause = r.Cause
 	}
-	if len(r.history) == historyLength {
-		r.history = slices.Delete(r.history, 0, 1)
-	}
-	r.history = append(r.history, change)
+	r.history.count++
+	*r.history.before(0) = change
 }
 
 // acquisitionCause says why the leader may replace the applied lease.
 func (r *Replica) acquisitionCause(old lease.Lease) string {
 	switch {
-	case len(r.history) == 0 && r.Cause == CauseSplit:
+	case r.history.count == 0 && r.Cause == CauseSplit:
 		return CauseSplit
 	case old.Holder.Replica == 0:
 		return "the range had never had a lease"

@@ -40,7 +40,7 @@ type Cuts interface {
 	HoldsWrite(e *serve.Evaluated) bool
 	// HoldsAcquisition reports whether r must not acquire its lease yet. It is poked when it may.
 	HoldsAcquisition(r *Replica) bool
-	// PinAtMark follows each entry that moves r on from before, ahead of the entry's own work.
+	// PinAtMark follows each entry that raises r's epoch from that of before, ahead of the entry's own work.
 	PinAtMark(r *Replica, before replica.State)
 }
 
@@ -61,7 +61,6 @@ type Upkeep interface {
 	Slowed() bool
 	OutrunsRepair() bool
 
-	// TakePins follows each applied entry, and Close the replica's closing.
-	TakePins()
+	// Close follows the replica's closing.
 	Close()
 }

@@ -20,8 +20,8 @@ func (r *Replica) pauses(link *peer.Link) bool {
 func (r *Replica) hasQuorumWithin(strain health.Strain) bool {
 	s, f := r.Set, &r.LeaderState.Followers
 	return !r.State.Desc.System() && r.Doubts().Quorum(r.State.Desc, func(member ranges.Replica) bool {
-		l := s.Peers.Links.Find(member.Node)
-		return (l == nil || l.Latest.Strain <= strain) && s.Peers.Node(member.Node).Quiet < peer.RedirectQuiet &&
+		l := s.Peers.Link(member.Node)
+		return (l == nil || l.Latest.Strain <= strain) && s.Peers.QuietOf(member.Node) < peer.RedirectQuiet &&
 			!f.lacks(member.ID) && !slices.Contains(f.Behind, member.ID) && !r.Group.Skipped(member.ID)
 	})
 }

@@ -3,6 +3,7 @@ package replicas
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -19,6 +20,9 @@ var ErrOutcomeUnknown = errors.New("the range lost its leader or its majority wh
 // abandonAfter is how long a deposed leader waits to learn what became of its
 // proposals. After a planned move it learns within a few round trips.
 const abandonAfter = time.Second
+
+// smallCommand is more bytes than a change of lease takes. Such commands share allocations.
+const smallCommand = 128
 
 // Proposal is an entry that this process has put in a range's log. A replica
 // keeps them in log order.
@@ -63,13 +67,27 @@ func (r *Replica) Encode(c *replica.Command) []byte {
 	if floor := r.Set.Loop.Version.Stage().Floor; floor < c.Least() {
 		panic(fmt.Sprintf("range %d: a command of kind %d needs cluster version %d, and the node still speaks %d", r.State.Desc.ID, c.Kind, c.Least(), floor))
 	}
-	return c.Encode()
+	if len(c.Data) > 0 {
+		return c.Encode()
+	}
+	s := r.Set
+	if cap(s.commandRoom) < smallCommand {
+		s.commandRoom = make([]byte, 0, 32*smallCommand)
+	}
+	data := c.Append(s.commandRoom)
+	s.commandRoom = data[len(data):]
+	return slices.Clip(data)
 }
 
 func (r *Replica) addProposal(p Proposal) {
 	p.at, p.epoch = r.Set.Loop.Now, r.Set.Peers.Epoch
 	r.LeaderState.proposedIn = p.epoch
-	r.proposals = append(r.proposals, p)
+	if cap(r.proposals) == 0 {
+		r.proposals = r.oneProposal[:0]
+	}
+	if r.proposals = append(r.proposals, p); cap(r.proposals) > 1 {
+		r.oneProposal = [1]Proposal{}
+	}
 	r.WatchFollowers()
 }
 

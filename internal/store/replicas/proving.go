@@ -62,7 +62,7 @@ func (r *Replica) mayVote(member ranges.Replica) bool {
 // answers reports whether a member can be expected to take part in an election. A node that is heard
 // may have no replica to vote with, and no room for one. A copy takes no part until its peers have found it current.
 func (r *Replica) answers(member ranges.Replica) bool {
-	if l := r.Set.Peers.Links.Find(member.Node); l != nil && l.Latest.Flags&health.Unproved != 0 {
+	if l := r.Set.Peers.Link(member.Node); l != nil && l.Latest.Flags&health.Unproved != 0 {
 		return false
 	}
 	ignoresUs := r.Keeping.Campaigns >= fruitlessCampaigns && member.ID != r.Self && !r.Group.Gone(member.ID) && !slices.Contains(r.proving.replied, member.ID)
@@ -91,8 +91,10 @@ func (r *Replica) overriding() bool {
 // loggedNames returns those in the entries that have not been applied.
 func (r *Replica) loggedNames() (names []proof.Name) {
 	r.Group.Unapplied(func(e consensus.Entry) bool {
-		c, _ := replica.DecodeCommand(e.Data) // Apply panics on an entry that cannot be decoded.
-		names = append(names, c.Names...)
+		if replica.KindOf(e.Data) == replica.Prove {
+			c, _ := replica.DecodeCommand(e.Data) // Apply panics on an entry that cannot be decoded.
+			names = append(names, c.Names...)
+		}
 		return true
 	})
 	return names
@@ -139,7 +141,7 @@ func (r *Replica) considerOverride() {
 		return !r.doubtsIf(false).Quorum(r.State.Desc, votes) && r.Doubts().Quorum(r.State.Desc, votes)
 	}
 	// A straggler may have recovered, which only a new leader can find out.
-	if needsWord(r.mayVote) || needsWord(r.answers) {
+	if len(r.doubtsIf(false)) > 0 && (needsWord(r.mayVote) || needsWord(r.answers)) {
 		r.proving.overrideTerm = r.Group.Standing().Term + 1
 	}
 }
@@ -182,7 +184,7 @@ func (r *Replica) missingNames() (names []proof.Name) {
 		if !r.State.Roll.Lacks(member, i, r.proving.pending) {
 			continue
 		}
-		if l := s.Peers.Links.Find(member.Node); l == nil || l.Condition() != health.Silent && l.Latest.Flags&health.Unproved == 0 {
+		if l := s.Peers.Link(member.Node); l == nil || l.Condition() != health.Silent && l.Latest.Flags&health.Unproved == 0 {
 			names = append(names, proof.Name{Replica: member.ID, Incarnation: i})
 		}
 	}

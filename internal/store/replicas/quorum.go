@@ -1,10 +1,10 @@
 package replicas
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 	"tallybrook.example/leasekeeper/internal/store/loop"
@@ -21,6 +21,8 @@ type quorum struct {
 	members []ranges.ReplicaID
 	// trip is the round trip to the last of them.
 	trip time.Duration
+	// staleAt is when it is worth choosing again, although no follower has fallen behind.
+	staleAt clock.Mono
 }
 
 // priority says how soon a write must reach a follower that is trip away.
@@ -40,24 +42,33 @@ func (q *quorum) priority(follower ranges.ReplicaID, trip time.Duration) consens
 }
 
 func (r *Replica) chooseQuorum() {
+	type voter struct {
+		id     ranges.ReplicaID
+		trip   time.Duration
+		shared int
+	}
 	f, desc := &r.LeaderState.Followers, r.State.Desc
-	link := func(id ranges.ReplicaID) *peer.Link { return r.Set.Peers.Links.Find(r.Member(id).Node) }
-	trip := func(id ranges.ReplicaID) time.Duration { return link(id).Trip() }
-	near := f.quorum.members[:0]
+	near := make([]voter, 0, 8)
 	for _, member := range desc.Replicas {
 		if member.ID != r.Self && member.Votes() && !slices.Contains(f.Behind, member.ID) {
-			near = append(near, member.ID)
+			l := r.Set.Peers.Link(member.Node)
+			near = append(near, voter{member.ID, l.Trip(), l.Shared})
+			for i := len(near) - 1; i > 0 && near[i].trip < near[i-1].trip; i-- {
+				near[i], near[i-1] = near[i-1], near[i]
+			}
 		}
 	}
-	slices.SortFunc(near, func(a, b ranges.ReplicaID) int { return cmp.Compare(trip(a), trip(b)) })
-	if needed := len(desc.Replicas) / 2; needed > 0 && needed <= len(near) {
-		// Of two that are about as near, it counts on the node that shares more ranges with this one.
-		// Urgent appends then go to fewer peers, and share frames with those peers' own.
-		if last := needed - 1; needed < len(near) && trip(near[needed])-trip(near[last]) < sameDistance && link(near[needed]).Shared > link(near[last]).Shared {
-			near[last] = near[needed]
-		}
-		f.quorum = quorum{near[:needed], trip(near[needed-1])}
-	} else {
-		f.quorum = quorum{members: near[:0]}
+	f.quorum = quorum{members: f.quorum.members[:0], staleAt: r.Set.Loop.Now.Mono.Add(peer.FollowerCheck)}
+	needed := len(desc.Replicas) / 2
+	if needed == 0 || needed > len(near) {
+		return
+	}
+	// Of two that are about as near, it counts on the node that shares more ranges with this one.
+	// Urgent appends then go to fewer peers, and share frames with those peers' own.
+	if last := needed - 1; needed < len(near) && near[needed].trip-near[last].trip < sameDistance && near[needed].shared > near[last].shared {
+		near[last] = near[needed]
+	}
+	for _, v := range near[:needed] {
+		f.quorum.members, f.quorum.trip = append(f.quorum.members, v.id), v.trip
 	}
 }

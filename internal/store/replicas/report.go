@@ -1,8 +1,6 @@
 package replicas
 
 import (
-	"slices"
-
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
@@ -59,7 +57,7 @@ func (s *Set) Report(id ranges.ID, done func(stats.Report, bool)) {
 			return
 		}
 		report := r.Report()
-		report.History = slices.Clone(r.history)
+		report.History = r.history.all()
 		done(report, true)
 	}, none)
 }
@@ -86,7 +84,7 @@ func (r *Replica) Report() stats.Report {
 		member := r.Member(f.Replica)
 		report.Followers = append(report.Followers, stats.FollowerReport{
 			Replica: member, Lag: r.Group.Last() - f.Match,
-			Healthy: s.Peers.Node(member.Node).Condition != health.Silent, CaughtUp: r.CaughtUp(f),
+			Healthy: s.Peers.ConditionOf(member.Node) != health.Silent, CaughtUp: r.CaughtUp(f),
 			NeedsSnapshot: f.NeedsSnapshot || r.Upkeep.SnapshotWanted(f.Replica),
 			Refused:       r.Group.Refused(f.Replica),
 		})

@@ -31,7 +31,7 @@ func (s *Set) Route(q serve.Request) {
 	// trip. From a leader that is cut off, that would only make its outcome unknown. A range
 	// takes writes with no grant from then until the engine has the writes that it inherited.
 	if p := r.Shared.Pipeline.Load(); p != nil && q.Shape.Writes && q.Shape.In(p.Desc.Span) &&
-		(serving || g == nil && r.supportersThrough(s.Peers.Epoch).Majority(r.State.Desc, s.Loop.Now)) {
+		(serving || g == nil && r.supportedThrough(s.Peers.Epoch)) {
 		r.write(p, q)
 		return
 	}
@@ -63,5 +63,5 @@ func (r *Replica) LeaderElsewhere() (ranges.Replica, bool) {
 }
 
 func (r *Replica) hearsOther(member ranges.Replica) bool {
-	return member.ID != 0 && member.ID != r.Self && r.Set.Peers.Node(member.Node).Quiet < peer.RedirectQuiet
+	return member.ID != 0 && member.ID != r.Self && r.Set.Peers.QuietOf(member.Node) < peer.RedirectQuiet
 }

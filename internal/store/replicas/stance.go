@@ -29,6 +29,14 @@ func (r *Replica) regroup() {
 	r.Poke()
 }
 
+// preferred lists the regions where the lease belongs, as far as they rank the range's members.
+func (r *Replica) preferred() []string {
+	if r.Closed {
+		return nil
+	}
+	return r.Set.rows.Cohort(r.Keeping.row).Preferred
+}
+
 // enlist follows a change in the replica's leader, or in the keeper's reason.
 func (r *Replica) enlist() {
 	leader := rows.NoLeader
@@ -71,7 +79,7 @@ func (r *Replica) decideWithCohort() (decided, bool) {
 		RenewAt: t.renewAt, Lapses: t.serveUntil.Mono.Add(lease.Stasis), AcquiredAt: t.acquiredAt,
 		Load: r.load(), Busy: t.ChangingRange, Detour: r.detour,
 	}
-	d, ok := s.rows.Cohort(r.Keeping.row).Verdict(s.schedule.pass, s.schedule.nodes, now).For(&held, now)
+	d, ok := s.rows.Cohort(r.Keeping.row).Verdict(s.schedule.pass, s.schedule.memo.nodes, now).For(&held, now)
 	if ok && s.Loop.Audit {
 		r.auditShared(d)
 	}
@@ -85,7 +93,7 @@ func (r *Replica) followExtension() {
 		return
 	}
 	r.rate() // A follower's meter is read nowhere else until its leader fails.
-	until := keeper.FollowsUntil(r.State.Desc, r.loggedLease().until)
+	until := keeper.FollowsUntil(r.State.Desc, r.promisedUntil())
 	if r.Set.rows.Postpone(r.Keeping.row, until); r.Set.Loop.Audit {
 		r.auditPostponed(until)
 	}

@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/stamp"
 	"tallybrook.example/leasekeeper/internal/rules/support"
 	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
 // streakOf returns the member's latest streak, or nil if a leader may not count it.
 func (r *Replica) streakOf(member ranges.Replica) *support.Streak {
-	if l := r.Set.Peers.Links.Find(member.Node); l != nil && !r.namedBy(member.Node) {
+	if l := r.Set.Peers.Link(member.Node); l != nil && !r.namedBy(member.Node) {
 		return l.Streak
 	}
 	return nil
@@ -18,13 +19,21 @@ func (r *Replica) streakOf(member ranges.Replica) *support.Streak {
 
 // supportersThrough returns the range's present streaks that were learned of by the given epoch.
 func (r *Replica) supportersThrough(epoch support.Epoch) *peer.Supporters {
-	v := &peer.Supporters{Self: r.Self, Doubts: r.Doubts()}
+	v := peer.NewSupporters(r.Self, r.Doubts())
 	for _, member := range r.State.Desc.Replicas {
 		if streak := r.streakOf(member); streak != nil && streak.Epoch <= epoch {
-			v.Add(member.ID, r.Set.Peers.Links.Find(member.Node))
+			v.Add(member.ID, r.Set.Peers.Link(member.Node))
 		}
 	}
 	return v
+}
+
+// supportedThrough reports whether supportersThrough would be a majority now.
+func (r *Replica) supportedThrough(epoch support.Epoch) bool {
+	return r.Doubts().Quorum(r.State.Desc, func(member ranges.Replica) bool {
+		streak := r.streakOf(member)
+		return member.ID == r.Self || streak != nil && streak.Epoch <= epoch && streak.Counts(r.Set.Loop.Now, stamp.Stamp{})
+	})
 }
 
 // recount follows a change in which streaks a leader may count, or in what they are worth.
@@ -50,9 +59,6 @@ func (r *Replica) uncounted() bool {
 // CPU that promises lapse. Both are bad times to renew every lease, so a user range waits if it can.
 func (r *Replica) needsNewStreak() bool {
 	t := r.LeaderState
-	majority := func(through support.Epoch) bool {
-		return r.supportersThrough(through).Majority(r.State.Desc, r.Set.Loop.Now)
-	}
 	switch {
 	case !r.uncounted():
 		return false
@@ -61,10 +67,10 @@ func (r *Replica) needsNewStreak() bool {
 	case r.Set.Peers.Self.Lag.Starved && len(r.parked) == 0 && r.load() == 0:
 		// Renewing every lease at once would hold the loop up until the new streak had lapsed too.
 		return false
-	case majority(t.proposedIn):
+	case r.supportedThrough(t.proposedIn):
 		return false
 	default:
 		// While one such entry is on its way, a second must be sure to help.
-		return t.proposedIn == t.provenIn || majority(r.Set.Peers.Epoch)
+		return t.proposedIn == t.provenIn || r.supportedThrough(r.Set.Peers.Epoch)
 	}
 }

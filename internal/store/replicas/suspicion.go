@@ -33,7 +33,7 @@ func (s *Set) prepareToReplace(leader *peer.Link) {
 	if s.Loop.Failover != nil && leader.Latest.Work.Load > 0 {
 		s.Loop.Failover()
 	}
-	for r := range s.rows.LedBy(leader.Node, rows.NoLeader) {
+	for r := range prefetched(s.rows.LedBy(leader.Node, rows.NoLeader)) {
 		if first := r.Keeping.firstInLine; first != 0 && r.Member(first).Node == leader.Node {
 			r.Poke() // The next in line need not wait for a successor that has itself gone quiet.
 		}

@@ -124,7 +124,7 @@ func (r *Replica) TakeQuestion(q support.Question) {
 	}
 	// An earlier process of ours may have promised anything to anyone just before we started.
 	due := s.Peers.Self.StartedAt.Add(support.MaxLength)
-	if l := s.Peers.Links.Find(q.About.Node); l != nil {
+	if l := s.Peers.Link(q.About.Node); l != nil {
 		until, named := l.Heartbeats.Ask(q, s.Loop.Now.Mono)
 		due, l.Out.Prompt = max(due, until), l.Out.Prompt || named
 	}

@@ -129,7 +129,7 @@ func (s *Set) ProposeWrites(writes []*serve.Evaluated) {
 // majorityTakes reports whether enough followers keep up, and have room if the write grows.
 func (r *Replica) majorityTakes(grows bool) bool {
 	return r.State.Desc.Majority(func(member ranges.Replica) bool {
-		l := r.Set.Peers.Links.Find(member.Node)
+		l := r.Set.Peers.Link(member.Node)
 		return l == nil || l.Latest.Strain < health.Strained && l.Condition() != health.Silent && (!grows || l.Latest.Flags&health.Full == 0)
 	})
 }
@@ -139,7 +139,7 @@ func (r *Replica) majorityTakes(grows bool) bool {
 func (r *Replica) needsFullDisk() bool {
 	heard := func(evenIfFull bool) bool {
 		return r.State.Desc.Majority(func(member ranges.Replica) bool {
-			if l := r.Set.Peers.Links.Find(member.Node); l != nil {
+			if l := r.Set.Peers.Link(member.Node); l != nil {
 				return l.Condition() != health.Silent && (evenIfFull || l.Latest.Flags&health.Full == 0)
 			}
 			return evenIfFull || !r.Set.Peers.Self.DiskFull

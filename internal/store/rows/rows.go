@@ -37,6 +37,9 @@ const (
 // NoLeader is the leader of a follower that is doing anything but following a healthy one.
 const NoLeader ranges.NodeID = 0
 
+// blockRows is how many rows share an earliest deadline. An idle node has about 30 due on a tick, of 6,667.
+const blockRows = 32
+
 // Table has a row for each of a node's replicas, which are of type T.
 type Table[T any] struct {
 	// These are the columns.
@@ -44,13 +47,16 @@ type Table[T any] struct {
 	stance []Stance
 	leader []ranges.NodeID
 	cohort []cohortID
-	owner  []T
+	// gap is when the range was last known to have a lease, or zero while it has one.
+	gap   []clock.Mono
+	owner []T
 
 	free []Row
-	// earliest is no later than any row's deadline.
+	// earliest is no later than any row's deadline, and each of blocks than any in its own blockRows.
 	earliest clock.Mono
-	// resume is the first row that the last TakeDue had no room for.
-	resume  int
+	blocks   []clock.Mono
+	// gaps counts the rows that have one.
+	gaps    int
 	cohorts cohorts
 }
 
@@ -63,7 +69,10 @@ func NewTable[T any](node ranges.NodeID) *Table[T] {
 
 func (t *Table[T]) grow() Row {
 	t.due, t.stance, t.leader = append(t.due, clock.Never), append(t.stance, unused), append(t.leader, NoLeader)
-	t.cohort, t.owner = append(t.cohort, 0), append(t.owner, *new(T))
+	t.cohort, t.owner, t.gap = append(t.cohort, 0), append(t.owner, *new(T)), append(t.gap, 0)
+	if len(t.due) > len(t.blocks)*blockRows {
+		t.blocks = append(t.blocks, clock.Never)
+	}
 	return Row(len(t.due) - 1)
 }
 
@@ -82,6 +91,7 @@ func (t *Table[T]) Add(owner T, desc *ranges.Descriptor, preferred []string) Row
 func (t *Table[T]) Remove(row Row) {
 	if row != 0 {
 		t.cohorts.leave(t.cohort[row])
+		t.SetGap(row, 0)
 		t.owner[row], t.stance[row], t.due[row], t.leader[row] = *new(T), unused, clock.Never, NoLeader
 		t.free = append(t.free, row)
 	}
@@ -106,6 +116,7 @@ func (t *Table[T]) Stance(row Row) Stance { return t.stance[row] }
 func (t *Table[T]) Set(row Row, stance Stance, due clock.Mono) {
 	if row != 0 {
 		t.stance[row], t.due[row], t.earliest = stance, due, min(t.earliest, due)
+		t.blocks[row/blockRows] = min(t.blocks[row/blockRows], due)
 	}
 }
 
@@ -127,37 +138,54 @@ func (t *Table[T]) SetLeader(row Row, leader ranges.NodeID) {
 // Next returns a time before which no row is due.
 func (t *Table[T]) Next() clock.Mono { return t.earliest }
 
-// TakeDue appends the owners of the rows that are due by now, and clears their deadlines. It takes all
-// system ranges and up to room others. The next call begins with those that it has left.
-func (t *Table[T]) TakeDue(list []T, now clock.Mono, room int) []T {
+// TakeDue appends the owners of the rows that are due by now, and clears their deadlines.
+func (t *Table[T]) TakeDue(list []T, now clock.Mono) []T {
 	if t.earliest > now {
 		return list
 	}
-	earliest, start, full := clock.Never, t.resume, false
-	t.resume = 0
-	for _, part := range [...][2]int{{start, len(t.due)}, {0, start}} {
-		for i, due := range t.due[part[0]:part[1]] {
-			if due > now {
-				earliest = min(earliest, due)
-				continue
+	t.earliest = clock.Never
+	for block, earliest := range t.blocks {
+		if earliest <= now {
+			earliest = clock.Never
+			for row := block * blockRows; row < min((block+1)*blockRows, len(t.due)); row++ {
+				if t.due[row] <= now {
+					t.due[row], list = clock.Never, append(list, t.owner[row])
+				}
+				earliest = min(earliest, t.due[row])
 			}
-			switch row := Row(part[0] + i); {
-			case t.Cohort(row).Desc.System():
-			case room > 0:
-				room--
-			case !full:
-				t.resume, full = int(row), true
-				fallthrough
-			default:
-				earliest = min(earliest, due)
-				continue
-			}
-			t.due[part[0]+i], list = clock.Never, append(list, t.owner[part[0]+i])
+			t.blocks[block] = earliest
 		}
+		t.earliest = min(t.earliest, earliest)
 	}
-	t.earliest = earliest
 	return list
 }
+
+// SetGap says since when the row's range has been without a lease. Zero means that it has one.
+func (t *Table[T]) SetGap(row Row, began clock.Mono) {
+	if row == 0 {
+		return
+	}
+	if t.gap[row] != 0 {
+		t.gaps--
+	}
+	if t.gap[row] = began; began != 0 {
+		t.gaps++
+	}
+}
+
+// Gaps yields each row that has a gap, with the time at which that began.
+func (t *Table[T]) Gaps() iter.Seq2[Row, clock.Mono] {
+	return func(yield func(Row, clock.Mono) bool) {
+		for row := 0; t.gaps > 0 && row < len(t.gap); row++ {
+			if t.gap[row] != 0 && !yield(Row(row), t.gap[row]) {
+				return
+			}
+		}
+	}
+}
+
+// Owner returns the one that Add was given.
+func (t *Table[T]) Owner(row Row) T { return t.owner[row] }
 
 // LedBy yields the owners of the rows that are listed under any of the nodes.
 func (t *Table[T]) LedBy(nodes ...ranges.NodeID) iter.Seq[T] {

@@ -23,7 +23,15 @@ func on(nodes ...ranges.NodeID) *ranges.Descriptor {
 func TestEachRowIsTakenWhenItIsDue(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const count = 8
+		// Rows that are never due spread the others over several blocks.
+		const spacing = blockRows / 3
 		table, places, due := NewTable[int](1), make([]Row, count), slices.Repeat([]clock.Mono{clock.Never}, count)
+		for range count * spacing {
+			places = append(places, table.Add(-1, on(1), nil))
+		}
+		for i := range count {
+			table.Remove(places[count+i*spacing])
+		}
 		item, time := rapid.IntRange(0, count-1), rapid.SampledFrom([]clock.Mono{1, 2, 3, 4, 5, clock.Never})
 		change := func(apply func(Row, clock.Mono), result func(was, to clock.Mono) clock.Mono) func(*rapid.T) {
 			return func(t *rapid.T) {
@@ -46,15 +54,15 @@ func TestEachRowIsTakenWhenItIsDue(t *testing.T) {
 			"hasten":   change(func(r Row, to clock.Mono) { table.Hasten(r, Unsettled, to) }, func(was, to clock.Mono) clock.Mono { return min(was, to) }),
 			"postpone": change(table.Postpone, func(was, to clock.Mono) clock.Mono { return max(was, to) }),
 			"take": func(t *rapid.T) {
-				now, room := clock.Mono(rapid.IntRange(1, 5).Draw(t, "now")), rapid.IntRange(0, count).Draw(t, "room")
-				taken := table.TakeDue(nil, now, room)
+				now := clock.Mono(rapid.IntRange(1, 5).Draw(t, "now"))
+				taken := table.TakeDue(nil, now)
 				for _, i := range taken {
 					if due[i] > now {
 						t.Fatalf("took item %d of %v", i, due)
 					}
 					due[i] = clock.Never
 				}
-				if len(taken) > room || len(taken) < room && slices.Min(due) <= now {
+				if slices.Min(due) <= now {
 					t.Fatalf("took %v, and left %v", taken, due)
 				}
 			},
@@ -65,24 +73,6 @@ func TestEachRowIsTakenWhenItIsDue(t *testing.T) {
 			},
 		})
 	})
-}
-
-func TestRowsThatKeepComingDueHoldNoOtherBack(t *testing.T) {
-	table, system := NewTable[string](1), on(1)
-	system.Space = api.Space_SPACE_SYSTEM
-	var all []Row
-	for _, name := range []string{"a", "b", "c"} {
-		all = append(all, table.Add(name, on(1), nil))
-	}
-	all = append(all, table.Add("system", system, nil))
-	for _, want := range [][]string{{"a", "b", "system"}, {"c", "system", "a"}, {"b", "c", "system"}} {
-		for _, row := range all {
-			table.Hasten(row, Unsettled, 1)
-		}
-		if got := table.TakeDue(nil, 1, 2); !slices.Equal(got, want) {
-			t.Errorf("took %v, want %v", got, want)
-		}
-	}
 }
 
 func TestWhichRangesShareACohort(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/prefetch"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/stamp"
@@ -32,14 +33,42 @@ type SharedState struct {
 	Throttled atomic.Bool
 }
 
-// Grant is leave to serve some keys for some time. Only its streaks change.
+// Prefetch fetches what it takes to judge the grant, and to close time.
+func (s *SharedState) Prefetch(depth prefetch.Depth) {
+	switch p := s.Pipeline.Load(); depth {
+	case 0:
+		prefetch.Value(p)
+		prefetch.Value(s.Locks.Load())
+	case 1:
+		if g := s.Grant.Load(); g != nil {
+			prefetch.Value(g.Supporters)
+		}
+		if p != nil {
+			prefetch.Value(p.evaluator)
+		}
+	}
+}
+
+// Grant is leave to serve some keys for some time. Only its streaks and its end change.
 type Grant struct {
 	Desc       *ranges.Descriptor
 	Sequence   lease.Sequence
-	Until      clock.Time
 	Supporters *peer.Supporters
 	// Lost is the range's lost keys, as of a write that the engine has.
 	Lost *keys.Set
+	// untilWall and untilMono are its end on each clock. A reader may see those of two extensions.
+	// That is safe, since each clock by itself ends the grant in time unless it is the faulty one.
+	untilWall, untilMono atomic.Int64
+}
+
+// SetUntil follows an extension of the lease that has applied.
+func (g *Grant) SetUntil(until clock.Time) {
+	g.untilWall.Store(int64(until.Wall))
+	g.untilMono.Store(int64(until.Mono))
+}
+
+func (g *Grant) until() clock.Time {
+	return clock.Time{Wall: clock.Wall(g.untilWall.Load()), Mono: clock.Mono(g.untilMono.Load())}
 }
 
 // Valid judges the grant by this machine's clocks alone. That is enough to take a write,
@@ -47,7 +76,7 @@ type Grant struct {
 func (g *Grant) Valid(now clock.Time) bool { return g.validBy(now, stamp.Stamp{}) }
 
 func (g *Grant) validBy(now clock.Time, by stamp.Stamp) bool {
-	return g != nil && by.Later(now).Before(g.Until) && g.Supporters.StampedMajority(g.Desc, now, by)
+	return g != nil && by.Later(now).Before(g.until()) && g.Supporters.StampedMajority(g.Desc, now, by)
 }
 
 // confirms is the check that follows a read which began under before.

@@ -70,7 +70,7 @@ type Status struct {
 	// Waiting lists the ranges that wait for proof, as of the last half second.
 	Waiting []Waiting
 
-	// Gaps is by key space. It is a tick older for each replicas.GapsPerTick that it counts.
+	// Gaps is by key space.
 	Gaps [2]Gaps
 
 	Sizes Sizes
