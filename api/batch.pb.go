@@ -1151,7 +1151,9 @@ type Import struct {
 	// If set, kvs may be empty, and the result's resume is where the span leaves the range.
 	Loss *LossChange `protobuf:"bytes,55,opt,name=loss,proto3" json:"loss,omitempty"`
 	// In place of kvs: the record of one part of a transaction that was unfinished in the backup.
-	Part          *PartRecord `protobuf:"bytes,115,opt,name=part,proto3" json:"part,omitempty"`
+	Part *PartRecord `protobuf:"bytes,115,opt,name=part,proto3" json:"part,omitempty"`
+	// In place of kvs: the terms of the ledger's books. The result's resume is the end of the range.
+	Books         *BooksChange `protobuf:"bytes,20,opt,name=books,proto3" json:"books,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1203,6 +1205,13 @@ func (x *Import) GetLoss() *LossChange {
 func (x *Import) GetPart() *PartRecord {
 	if x != nil {
 		return x.Part
+	}
+	return nil
+}
+
+func (x *Import) GetBooks() *BooksChange {
+	if x != nil {
+		return x.Books
 	}
 	return nil
 }
@@ -1477,7 +1486,10 @@ type Scan struct {
 	Selection *Selection `protobuf:"bytes,8,opt,name=selection,proto3" json:"selection,omitempty"`
 	// Ask for OpResult.pending_puts. It counts only directly in the then_ops of a request that
 	// does not write, and only for the key group in which the scan starts.
-	PendingPuts   bool `protobuf:"varint,9,opt,name=pending_puts,json=pendingPuts,proto3" json:"pending_puts,omitempty"`
+	PendingPuts bool `protobuf:"varint,9,opt,name=pending_puts,json=pendingPuts,proto3" json:"pending_puts,omitempty"`
+	// The result is in OpResult.sums. Such a scan is alone in its batch, goes forward, and ignores the other fields.
+	// A node of release 0.4 ignores this one.
+	AddUp         *AddUp `protobuf:"bytes,20,opt,name=add_up,json=addUp,proto3" json:"add_up,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1573,6 +1585,13 @@ func (x *Scan) GetPendingPuts() bool {
 		return x.PendingPuts
 	}
 	return false
+}
+
+func (x *Scan) GetAddUp() *AddUp {
+	if x != nil {
+		return x.AddUp
+	}
+	return nil
 }
 
 // Selection chooses among a Scan's keys, as etcd's Range does. It does not lower
@@ -2155,9 +2174,10 @@ type OpResult struct {
 	Known       []uint32           `protobuf:"varint,6,rep,packed,name=known,proto3" json:"known,omitempty"`
 	Transaction *TransactionResult `protobuf:"bytes,7,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// Set for a Scan that asked, except by nodes of release 0.3 and earlier.
-	PendingPuts   *PendingPuts `protobuf:"bytes,8,opt,name=pending_puts,json=pendingPuts,proto3" json:"pending_puts,omitempty"`
-	Posted        *Posted      `protobuf:"bytes,9,opt,name=posted,proto3" json:"posted,omitempty"`
-	Reply         *LedgerReply `protobuf:"bytes,10,opt,name=reply,proto3" json:"reply,omitempty"`
+	PendingPuts   *PendingPuts  `protobuf:"bytes,8,opt,name=pending_puts,json=pendingPuts,proto3" json:"pending_puts,omitempty"`
+	Posted        *Posted       `protobuf:"bytes,9,opt,name=posted,proto3" json:"posted,omitempty"`
+	Reply         *LedgerReply  `protobuf:"bytes,10,opt,name=reply,proto3" json:"reply,omitempty"`
+	Sums          []*AccountSum `protobuf:"bytes,20,rep,name=sums,proto3" json:"sums,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2258,6 +2278,13 @@ func (x *OpResult) GetPosted() *Posted {
 func (x *OpResult) GetReply() *LedgerReply {
 	if x != nil {
 		return x.Reply
+	}
+	return nil
+}
+
+func (x *OpResult) GetSums() []*AccountSum {
+	if x != nil {
+		return x.Sums
 	}
 	return nil
 }
@@ -2557,7 +2584,7 @@ var File_leasekeeper_v1_batch_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\n" +
-	"\x1aleasekeeper/v1/batch.proto\x12\x0eleasekeeper.v1\x1a\x1eleasekeeper/v1/ledger_op.proto\"\x8a\x02\n" +
+	"\x1aleasekeeper/v1/batch.proto\x12\x0eleasekeeper.v1\x1a!leasekeeper/v1/ledger_books.proto\x1a\x1eleasekeeper/v1/ledger_op.proto\"\x8a\x02\n" +
 	"\x05Batch\x129\n" +
 	"\n" +
 	"conditions\x18\x01 \x03(\v2\x19.leasekeeper.v1.ConditionR\n" +
@@ -2630,11 +2657,12 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x10first_range_only\x18< \x01(\bR\x0efirstRangeOnly\".\n" +
 	"\x04Pair\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\x94\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xc7\x01\n" +
 	"\x06Import\x12*\n" +
 	"\x03kvs\x18\x01 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x03kvs\x12.\n" +
 	"\x04loss\x187 \x01(\v2\x1a.leasekeeper.v1.LossChangeR\x04loss\x12.\n" +
-	"\x04part\x18s \x01(\v2\x1a.leasekeeper.v1.PartRecordR\x04part\":\n" +
+	"\x04part\x18s \x01(\v2\x1a.leasekeeper.v1.PartRecordR\x04part\x121\n" +
+	"\x05books\x18\x14 \x01(\v2\x1b.leasekeeper.v1.BooksChangeR\x05books\":\n" +
 	"\n" +
 	"PartRecord\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x16\n" +
@@ -2654,7 +2682,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\vkey_splices\x18\x02 \x03(\v2\x16.leasekeeper.v1.SpliceR\n" +
 	"keySplices\x12\x1e\n" +
 	"\n" +
-	"with_clock\x18\xaa\x01 \x01(\bR\twithClock\"\x8f\x02\n" +
+	"with_clock\x18\xaa\x01 \x01(\bR\twithClock\"\xbd\x02\n" +
 	"\x04Scan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x18\n" +
@@ -2664,7 +2692,8 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\tkeys_only\x18\x06 \x01(\bR\bkeysOnly\x12\x14\n" +
 	"\x05count\x18\a \x01(\bR\x05count\x127\n" +
 	"\tselection\x18\b \x01(\v2\x19.leasekeeper.v1.SelectionR\tselection\x12!\n" +
-	"\fpending_puts\x18\t \x01(\bR\vpendingPuts\"\xa1\x02\n" +
+	"\fpending_puts\x18\t \x01(\bR\vpendingPuts\x12,\n" +
+	"\x06add_up\x18\x14 \x01(\v2\x15.leasekeeper.v1.AddUpR\x05addUp\"\xa1\x02\n" +
 	"\tSelection\x12(\n" +
 	"\x10min_mod_revision\x18\x01 \x01(\x03R\x0eminModRevision\x12(\n" +
 	"\x10max_mod_revision\x18\x02 \x01(\x03R\x0emaxModRevision\x12.\n" +
@@ -2715,7 +2744,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\vBatchResult\x12\x1c\n" +
 	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x12)\n" +
 	"\x10failed_condition\x18\x02 \x01(\rR\x0ffailedCondition\x122\n" +
-	"\aresults\x18\x03 \x03(\v2\x18.leasekeeper.v1.OpResultR\aresults\"\xba\x03\n" +
+	"\aresults\x18\x03 \x03(\v2\x18.leasekeeper.v1.OpResultR\aresults\"\xea\x03\n" +
 	"\bOpResult\x12*\n" +
 	"\x03kvs\x18\x01 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x03kvs\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x03R\x06number\x12\x16\n" +
@@ -2727,7 +2756,8 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\fpending_puts\x18\b \x01(\v2\x1b.leasekeeper.v1.PendingPutsR\vpendingPuts\x12.\n" +
 	"\x06posted\x18\t \x01(\v2\x16.leasekeeper.v1.PostedR\x06posted\x121\n" +
 	"\x05reply\x18\n" +
-	" \x01(\v2\x1b.leasekeeper.v1.LedgerReplyR\x05reply\"+\n" +
+	" \x01(\v2\x1b.leasekeeper.v1.LedgerReplyR\x05reply\x12.\n" +
+	"\x04sums\x18\x14 \x03(\v2\x1a.leasekeeper.v1.AccountSumR\x04sums\"+\n" +
 	"\vPendingPuts\x12\x1c\n" +
 	"\tpositions\x18\x01 \x03(\rR\tpositions\"\xa5\x01\n" +
 	"\x11TransactionResult\x12\x1c\n" +
@@ -2823,8 +2853,11 @@ var file_leasekeeper_v1_batch_proto_goTypes = []any{
 	(*PartResult)(nil),        // 28: leasekeeper.v1.PartResult
 	(*KeyValue)(nil),          // 29: leasekeeper.v1.KeyValue
 	(*LedgerOp)(nil),          // 30: leasekeeper.v1.LedgerOp
-	(*Posted)(nil),            // 31: leasekeeper.v1.Posted
-	(*LedgerReply)(nil),       // 32: leasekeeper.v1.LedgerReply
+	(*BooksChange)(nil),       // 31: leasekeeper.v1.BooksChange
+	(*AddUp)(nil),             // 32: leasekeeper.v1.AddUp
+	(*Posted)(nil),            // 33: leasekeeper.v1.Posted
+	(*LedgerReply)(nil),       // 34: leasekeeper.v1.LedgerReply
+	(*AccountSum)(nil),        // 35: leasekeeper.v1.AccountSum
 }
 var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	4,  // 0: leasekeeper.v1.Batch.conditions:type_name -> leasekeeper.v1.Condition
@@ -2854,25 +2887,28 @@ var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	29, // 24: leasekeeper.v1.Import.kvs:type_name -> leasekeeper.v1.KeyValue
 	14, // 25: leasekeeper.v1.Import.loss:type_name -> leasekeeper.v1.LossChange
 	13, // 26: leasekeeper.v1.Import.part:type_name -> leasekeeper.v1.PartRecord
-	23, // 27: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
-	18, // 28: leasekeeper.v1.Scan.selection:type_name -> leasekeeper.v1.Selection
-	0,  // 29: leasekeeper.v1.Selection.sort_by:type_name -> leasekeeper.v1.Target
-	23, // 30: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
-	23, // 31: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
-	25, // 32: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
-	29, // 33: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
-	24, // 34: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
-	27, // 35: leasekeeper.v1.OpResult.transaction:type_name -> leasekeeper.v1.TransactionResult
-	26, // 36: leasekeeper.v1.OpResult.pending_puts:type_name -> leasekeeper.v1.PendingPuts
-	31, // 37: leasekeeper.v1.OpResult.posted:type_name -> leasekeeper.v1.Posted
-	32, // 38: leasekeeper.v1.OpResult.reply:type_name -> leasekeeper.v1.LedgerReply
-	28, // 39: leasekeeper.v1.TransactionResult.parts:type_name -> leasekeeper.v1.PartResult
-	24, // 40: leasekeeper.v1.PartResult.result:type_name -> leasekeeper.v1.BatchResult
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	31, // 27: leasekeeper.v1.Import.books:type_name -> leasekeeper.v1.BooksChange
+	23, // 28: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
+	18, // 29: leasekeeper.v1.Scan.selection:type_name -> leasekeeper.v1.Selection
+	32, // 30: leasekeeper.v1.Scan.add_up:type_name -> leasekeeper.v1.AddUp
+	0,  // 31: leasekeeper.v1.Selection.sort_by:type_name -> leasekeeper.v1.Target
+	23, // 32: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
+	23, // 33: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
+	25, // 34: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
+	29, // 35: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
+	24, // 36: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
+	27, // 37: leasekeeper.v1.OpResult.transaction:type_name -> leasekeeper.v1.TransactionResult
+	26, // 38: leasekeeper.v1.OpResult.pending_puts:type_name -> leasekeeper.v1.PendingPuts
+	33, // 39: leasekeeper.v1.OpResult.posted:type_name -> leasekeeper.v1.Posted
+	34, // 40: leasekeeper.v1.OpResult.reply:type_name -> leasekeeper.v1.LedgerReply
+	35, // 41: leasekeeper.v1.OpResult.sums:type_name -> leasekeeper.v1.AccountSum
+	28, // 42: leasekeeper.v1.TransactionResult.parts:type_name -> leasekeeper.v1.PartResult
+	24, // 43: leasekeeper.v1.PartResult.result:type_name -> leasekeeper.v1.BatchResult
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_batch_proto_init() }
@@ -2880,6 +2916,7 @@ func file_leasekeeper_v1_batch_proto_init() {
 	if File_leasekeeper_v1_batch_proto != nil {
 		return
 	}
+	file_leasekeeper_v1_ledger_books_proto_init()
 	file_leasekeeper_v1_ledger_op_proto_init()
 	file_leasekeeper_v1_batch_proto_msgTypes[2].OneofWrappers = []any{
 		(*Op_Get)(nil),

@@ -97,7 +97,10 @@ type Posting struct {
 	// The least that the post may leave available, which is the balance less any holds.
 	Floor *int64 `protobuf:"varint,4,opt,name=floor,proto3,oneof" json:"floor,omitempty"`
 	// The entry's time. The default is the time of its commit.
-	UnixMilli     *int64 `protobuf:"varint,5,opt,name=unix_milli,json=unixMilli,proto3,oneof" json:"unix_milli,omitempty"`
+	UnixMilli *int64 `protobuf:"varint,5,opt,name=unix_milli,json=unixMilli,proto3,oneof" json:"unix_milli,omitempty"`
+	// The day in the books' time zone from which the entry counts, such as 2027-01-31. The default is today.
+	// It is no part of the content.
+	EffectiveDate string `protobuf:"bytes,20,opt,name=effective_date,json=effectiveDate,proto3" json:"effective_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -165,6 +168,13 @@ func (x *Posting) GetUnixMilli() int64 {
 		return *x.UnixMilli
 	}
 	return 0
+}
+
+func (x *Posting) GetEffectiveDate() string {
+	if x != nil {
+		return x.EffectiveDate
+	}
+	return ""
 }
 
 type PostRequest struct {
@@ -455,7 +465,7 @@ type PostAnswer_Receipt struct {
 }
 
 type PostAnswer_Error struct {
-	// "declined" or "conflict".
+	// "declined", "conflict" or "period-closed".
 	Error string `protobuf:"bytes,2,opt,name=error,proto3,oneof"`
 }
 
@@ -1073,8 +1083,10 @@ func (x *CallError) GetMessage() string {
 }
 
 type BalanceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Merchant      *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
+	// If set, only the entries that are effective by the end of this day count, such as 2027-01-31.
+	At            string `protobuf:"bytes,20,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1114,6 +1126,13 @@ func (x *BalanceRequest) GetMerchant() *Merchant {
 		return x.Merchant
 	}
 	return nil
+}
+
+func (x *BalanceRequest) GetAt() string {
+	if x != nil {
+		return x.At
+	}
+	return ""
 }
 
 type BalanceResponse struct {
@@ -1524,7 +1543,9 @@ type LedgerEntry struct {
 	// The same in every leg of one transfer, and empty in a plain post.
 	Transfer string `protobuf:"bytes,9,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	// That transfer captured a hold. Captures that release 0.3 posted lack this.
-	Capture       bool `protobuf:"varint,10,opt,name=capture,proto3" json:"capture,omitempty"`
+	Capture bool `protobuf:"varint,10,opt,name=capture,proto3" json:"capture,omitempty"`
+	// The same in every leg of one transfer. It is empty in an entry from before the upgrade to release 0.5 was final.
+	EffectiveDate string `protobuf:"bytes,20,opt,name=effective_date,json=effectiveDate,proto3" json:"effective_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1629,6 +1650,13 @@ func (x *LedgerEntry) GetCapture() bool {
 	return false
 }
 
+func (x *LedgerEntry) GetEffectiveDate() string {
+	if x != nil {
+		return x.EffectiveDate
+	}
+	return ""
+}
+
 type LedgerTransferRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of each leg's entry, so no post or other transfer of those accounts may have it.
@@ -1637,7 +1665,9 @@ type LedgerTransferRequest struct {
 	// account's leaseholder does the most work, so put a busy one, such as a fee account, last.
 	Legs []*Leg `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
 	// Stored with every leg. With the accounts and amounts, this is what a repeat must match.
-	Data          []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	// As in Posting. All the legs have the same, even by default.
+	EffectiveDate string `protobuf:"bytes,20,opt,name=effective_date,json=effectiveDate,proto3" json:"effective_date,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1691,6 +1721,13 @@ func (x *LedgerTransferRequest) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *LedgerTransferRequest) GetEffectiveDate() string {
+	if x != nil {
+		return x.EffectiveDate
+	}
+	return ""
 }
 
 type Leg struct {
@@ -2282,7 +2319,9 @@ func (*VoidResponse) Descriptor() ([]byte, []int) {
 type TrialBalanceRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Only merchants whose keys start with this, such as "east/".
-	Prefix        string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Prefix string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// As in BalanceRequest.
+	At            string `protobuf:"bytes,20,opt,name=at,proto3" json:"at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2320,6 +2359,13 @@ func (*TrialBalanceRequest) Descriptor() ([]byte, []int) {
 func (x *TrialBalanceRequest) GetPrefix() string {
 	if x != nil {
 		return x.Prefix
+	}
+	return ""
+}
+
+func (x *TrialBalanceRequest) GetAt() string {
+	if x != nil {
+		return x.At
 	}
 	return ""
 }
@@ -3015,18 +3061,19 @@ var File_leasekeeper_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1bleasekeeper/v1/ledger.proto\x12\x0eleasekeeper.v1\"`\n" +
+	"\x1bleasekeeper/v1/ledger.proto\x12\x0eleasekeeper.v1\x1a!leasekeeper/v1/ledger_books.proto\"`\n" +
 	"\bMerchant\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12$\n" +
-	"\x0enumber_is_zero\x18\x03 \x01(\bR\fnumberIsZero\"\x9d\x01\n" +
+	"\x0enumber_is_zero\x18\x03 \x01(\bR\fnumberIsZero\"\xc4\x01\n" +
 	"\aPosting\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x19\n" +
 	"\x05floor\x18\x04 \x01(\x03H\x00R\x05floor\x88\x01\x01\x12\"\n" +
 	"\n" +
-	"unix_milli\x18\x05 \x01(\x03H\x01R\tunixMilli\x88\x01\x01B\b\n" +
+	"unix_milli\x18\x05 \x01(\x03H\x01R\tunixMilli\x88\x01\x01\x12%\n" +
+	"\x0eeffective_date\x18\x14 \x01(\tR\reffectiveDateB\b\n" +
 	"\x06_floorB\r\n" +
 	"\v_unix_milli\"v\n" +
 	"\vPostRequest\x124\n" +
@@ -3084,9 +3131,10 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x06answer\"9\n" +
 	"\tCallError\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"F\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"V\n" +
 	"\x0eBalanceRequest\x124\n" +
-	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\"+\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x0e\n" +
+	"\x02at\x18\x14 \x01(\tR\x02at\"+\n" +
 	"\x0fBalanceResponse\x12\x18\n" +
 	"\abalance\x18\x01 \x01(\x03R\abalance\"|\n" +
 	"\vListRequest\x124\n" +
@@ -3115,7 +3163,7 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\bnext_seq\x18\x02 \x01(\x03R\anextSeq\x12\x1a\n" +
 	"\bbookmark\x18\x03 \x01(\tR\bbookmark\x12\x19\n" +
 	"\blast_seq\x18\x04 \x01(\x03R\alastSeq\x12\x14\n" +
-	"\x05final\x18\x05 \x01(\bR\x05final\"\x89\x02\n" +
+	"\x05final\x18\x05 \x01(\bR\x05final\"\xb0\x02\n" +
 	"\vLedgerEntry\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x03R\x03seq\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -3128,12 +3176,14 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x04date\x18\b \x01(\tR\x04date\x12\x1a\n" +
 	"\btransfer\x18\t \x01(\tR\btransfer\x12\x18\n" +
 	"\acapture\x18\n" +
-	" \x01(\bR\acaptureB\r\n" +
-	"\v_unix_milli\"d\n" +
+	" \x01(\bR\acapture\x12%\n" +
+	"\x0eeffective_date\x18\x14 \x01(\tR\reffectiveDateB\r\n" +
+	"\v_unix_milli\"\x8b\x01\n" +
 	"\x15LedgerTransferRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04legs\x18\x02 \x03(\v2\x13.leasekeeper.v1.LegR\x04legs\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"x\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12%\n" +
+	"\x0eeffective_date\x18\x14 \x01(\tR\reffectiveDate\"x\n" +
 	"\x03Leg\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x19\n" +
@@ -3172,9 +3222,10 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\vVoidRequest\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\tR\x04hold\"\x0e\n" +
-	"\fVoidResponse\"-\n" +
+	"\fVoidResponse\"=\n" +
 	"\x13TrialBalanceRequest\x12\x16\n" +
-	"\x06prefix\x18\x01 \x01(\tR\x06prefix\"\xe7\x01\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x0e\n" +
+	"\x02at\x18\x14 \x01(\tR\x02at\"\xe7\x01\n" +
 	"\x14TrialBalanceResponse\x12H\n" +
 	"\x06totals\x18\x01 \x03(\v20.leasekeeper.v1.TrialBalanceResponse.TotalsEntryR\x06totals\x12\x1a\n" +
 	"\baccounts\x18\x02 \x01(\x03R\baccounts\x12.\n" +
@@ -3225,7 +3276,7 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\btransfer\x18\x02 \x01(\tR\btransfer\x124\n" +
 	"\bmerchant\x18\x03 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x03R\x03sum2\x9e\f\n" +
+	"\x03sum\x18\x04 \x01(\x03R\x03sum2\xf0\r\n" +
 	"\x06Ledger\x12<\n" +
 	"\x04Post\x12\x1b.leasekeeper.v1.PostRequest\x1a\x17.leasekeeper.v1.Receipt\x12J\n" +
 	"\aPostAll\x12\x1e.leasekeeper.v1.PostAllRequest\x1a\x1f.leasekeeper.v1.PostAllResponse\x12C\n" +
@@ -3246,7 +3297,10 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\fListAccounts\x12#.leasekeeper.v1.ListAccountsRequest\x1a$.leasekeeper.v1.ListAccountsResponse\x12N\n" +
 	"\tReconcile\x12\x1e.leasekeeper.v1.AccountRequest\x1a!.leasekeeper.v1.ReconcileResponse\x12\\\n" +
 	"\rTornTransfers\x12$.leasekeeper.v1.TornTransfersRequest\x1a%.leasekeeper.v1.TornTransfersResponse\x12Y\n" +
-	"\fTrialBalance\x12#.leasekeeper.v1.TrialBalanceRequest\x1a$.leasekeeper.v1.TrialBalanceResponse\x12O\n" +
+	"\fTrialBalance\x12#.leasekeeper.v1.TrialBalanceRequest\x1a$.leasekeeper.v1.TrialBalanceResponse\x12B\n" +
+	"\bGetBooks\x12\x1f.leasekeeper.v1.GetBooksRequest\x1a\x15.leasekeeper.v1.Books\x12B\n" +
+	"\bSetBooks\x12\x1f.leasekeeper.v1.SetBooksRequest\x1a\x15.leasekeeper.v1.Books\x12H\n" +
+	"\vClosePeriod\x12\".leasekeeper.v1.ClosePeriodRequest\x1a\x15.leasekeeper.v1.Books\x12O\n" +
 	"\x04Feed\x12!.leasekeeper.v1.LedgerFeedRequest\x1a\".leasekeeper.v1.LedgerFeedResponse0\x01B$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
 
 var (
@@ -3307,6 +3361,10 @@ var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*TornTransfersResponse)(nil),  // 41: leasekeeper.v1.TornTransfersResponse
 	(*TornTransfer)(nil),           // 42: leasekeeper.v1.TornTransfer
 	nil,                            // 43: leasekeeper.v1.TrialBalanceResponse.TotalsEntry
+	(*GetBooksRequest)(nil),        // 44: leasekeeper.v1.GetBooksRequest
+	(*SetBooksRequest)(nil),        // 45: leasekeeper.v1.SetBooksRequest
+	(*ClosePeriodRequest)(nil),     // 46: leasekeeper.v1.ClosePeriodRequest
+	(*Books)(nil),                  // 47: leasekeeper.v1.Books
 }
 var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: leasekeeper.v1.PostRequest.merchant:type_name -> leasekeeper.v1.Merchant
@@ -3381,29 +3439,35 @@ var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	24, // 69: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
 	40, // 70: leasekeeper.v1.Ledger.TornTransfers:input_type -> leasekeeper.v1.TornTransfersRequest
 	31, // 71: leasekeeper.v1.Ledger.TrialBalance:input_type -> leasekeeper.v1.TrialBalanceRequest
-	33, // 72: leasekeeper.v1.Ledger.Feed:input_type -> leasekeeper.v1.LedgerFeedRequest
-	3,  // 73: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
-	5,  // 74: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
-	9,  // 75: leasekeeper.v1.Ledger.Batch:output_type -> leasekeeper.v1.LedgerAnswers
-	9,  // 76: leasekeeper.v1.Ledger.BatchStream:output_type -> leasekeeper.v1.LedgerAnswers
-	13, // 77: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
-	15, // 78: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
-	19, // 79: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
-	18, // 80: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
-	22, // 81: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
-	27, // 82: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
-	22, // 83: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
-	30, // 84: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
-	25, // 85: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
-	25, // 86: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
-	25, // 87: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
-	38, // 88: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
-	39, // 89: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
-	41, // 90: leasekeeper.v1.Ledger.TornTransfers:output_type -> leasekeeper.v1.TornTransfersResponse
-	32, // 91: leasekeeper.v1.Ledger.TrialBalance:output_type -> leasekeeper.v1.TrialBalanceResponse
-	34, // 92: leasekeeper.v1.Ledger.Feed:output_type -> leasekeeper.v1.LedgerFeedResponse
-	73, // [73:93] is the sub-list for method output_type
-	53, // [53:73] is the sub-list for method input_type
+	44, // 72: leasekeeper.v1.Ledger.GetBooks:input_type -> leasekeeper.v1.GetBooksRequest
+	45, // 73: leasekeeper.v1.Ledger.SetBooks:input_type -> leasekeeper.v1.SetBooksRequest
+	46, // 74: leasekeeper.v1.Ledger.ClosePeriod:input_type -> leasekeeper.v1.ClosePeriodRequest
+	33, // 75: leasekeeper.v1.Ledger.Feed:input_type -> leasekeeper.v1.LedgerFeedRequest
+	3,  // 76: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
+	5,  // 77: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
+	9,  // 78: leasekeeper.v1.Ledger.Batch:output_type -> leasekeeper.v1.LedgerAnswers
+	9,  // 79: leasekeeper.v1.Ledger.BatchStream:output_type -> leasekeeper.v1.LedgerAnswers
+	13, // 80: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
+	15, // 81: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
+	19, // 82: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
+	18, // 83: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
+	22, // 84: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
+	27, // 85: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
+	22, // 86: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
+	30, // 87: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
+	25, // 88: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
+	25, // 89: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
+	25, // 90: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
+	38, // 91: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
+	39, // 92: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
+	41, // 93: leasekeeper.v1.Ledger.TornTransfers:output_type -> leasekeeper.v1.TornTransfersResponse
+	32, // 94: leasekeeper.v1.Ledger.TrialBalance:output_type -> leasekeeper.v1.TrialBalanceResponse
+	47, // 95: leasekeeper.v1.Ledger.GetBooks:output_type -> leasekeeper.v1.Books
+	47, // 96: leasekeeper.v1.Ledger.SetBooks:output_type -> leasekeeper.v1.Books
+	47, // 97: leasekeeper.v1.Ledger.ClosePeriod:output_type -> leasekeeper.v1.Books
+	34, // 98: leasekeeper.v1.Ledger.Feed:output_type -> leasekeeper.v1.LedgerFeedResponse
+	76, // [76:99] is the sub-list for method output_type
+	53, // [53:76] is the sub-list for method input_type
 	53, // [53:53] is the sub-list for extension type_name
 	53, // [53:53] is the sub-list for extension extendee
 	0,  // [0:53] is the sub-list for field type_name
@@ -3414,6 +3478,7 @@ func file_leasekeeper_v1_ledger_proto_init() {
 	if File_leasekeeper_v1_ledger_proto != nil {
 		return
 	}
+	file_leasekeeper_v1_ledger_books_proto_init()
 	file_leasekeeper_v1_ledger_proto_msgTypes[1].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_proto_msgTypes[6].OneofWrappers = []any{
 		(*PostAnswer_Receipt)(nil),

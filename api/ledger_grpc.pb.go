@@ -38,6 +38,9 @@ const (
 	Ledger_Reconcile_FullMethodName     = "/leasekeeper.v1.Ledger/Reconcile"
 	Ledger_TornTransfers_FullMethodName = "/leasekeeper.v1.Ledger/TornTransfers"
 	Ledger_TrialBalance_FullMethodName  = "/leasekeeper.v1.Ledger/TrialBalance"
+	Ledger_GetBooks_FullMethodName      = "/leasekeeper.v1.Ledger/GetBooks"
+	Ledger_SetBooks_FullMethodName      = "/leasekeeper.v1.Ledger/SetBooks"
+	Ledger_ClosePeriod_FullMethodName   = "/leasekeeper.v1.Ledger/ClosePeriod"
 	Ledger_Feed_FullMethodName          = "/leasekeeper.v1.Ledger/Feed"
 )
 
@@ -58,6 +61,7 @@ const (
 //	hold-ended        FAILED_PRECONDITION   final: the hold is captured, voided, expired or declined
 //	no-account        NOT_FOUND             the account has not been opened yet
 //	closed            FAILED_PRECONDITION   final: the account is closed
+//	period-closed     FAILED_PRECONDITION   final: the effective date has been closed
 //	not-empty         FAILED_PRECONDITION   the account cannot be closed yet
 //	currency          FAILED_PRECONDITION   an account has another currency, or none
 //	invalid           INVALID_ARGUMENT      do not repeat
@@ -123,6 +127,13 @@ type LedgerClient interface {
 	// TrialBalance adds up accounts' balances at one cut, which has all the legs of a transfer or none.
 	// It reads every account, so it can take minutes.
 	TrialBalance(ctx context.Context, in *TrialBalanceRequest, opts ...grpc.CallOption) (*TrialBalanceResponse, error)
+	// GetBooks returns the settings of the books, and the last day that has been closed.
+	GetBooks(ctx context.Context, in *GetBooksRequest, opts ...grpc.CallOption) (*Books, error)
+	// SetBooks changes those settings. It needs every range to be up.
+	SetBooks(ctx context.Context, in *SetBooksRequest, opts ...grpc.CallOption) (*Books, error)
+	// ClosePeriod closes every day up to a date, for good. Once it has returned, no balance as of such a day changes.
+	// It needs every range to be up. After an error the days may be closed in some accounts, so repeat it.
+	ClosePeriod(ctx context.Context, in *ClosePeriodRequest, opts ...grpc.CallOption) (*Books, error)
 	// Feed sends every entry as it is posted, and a mark every few seconds. It never ends by itself,
 	// and is not served as JSON. If it fails as unavailable or with no name, or sends nothing for
 	// 10 s, call again at another node with the cursor of the last mark.
@@ -330,6 +341,36 @@ func (c *ledgerClient) TrialBalance(ctx context.Context, in *TrialBalanceRequest
 	return out, nil
 }
 
+func (c *ledgerClient) GetBooks(ctx context.Context, in *GetBooksRequest, opts ...grpc.CallOption) (*Books, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Books)
+	err := c.cc.Invoke(ctx, Ledger_GetBooks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) SetBooks(ctx context.Context, in *SetBooksRequest, opts ...grpc.CallOption) (*Books, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Books)
+	err := c.cc.Invoke(ctx, Ledger_SetBooks_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) ClosePeriod(ctx context.Context, in *ClosePeriodRequest, opts ...grpc.CallOption) (*Books, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Books)
+	err := c.cc.Invoke(ctx, Ledger_ClosePeriod_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) Feed(ctx context.Context, in *LedgerFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LedgerFeedResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Ledger_ServiceDesc.Streams[1], Ledger_Feed_FullMethodName, cOpts...)
@@ -366,6 +407,7 @@ type Ledger_FeedClient = grpc.ServerStreamingClient[LedgerFeedResponse]
 //	hold-ended        FAILED_PRECONDITION   final: the hold is captured, voided, expired or declined
 //	no-account        NOT_FOUND             the account has not been opened yet
 //	closed            FAILED_PRECONDITION   final: the account is closed
+//	period-closed     FAILED_PRECONDITION   final: the effective date has been closed
 //	not-empty         FAILED_PRECONDITION   the account cannot be closed yet
 //	currency          FAILED_PRECONDITION   an account has another currency, or none
 //	invalid           INVALID_ARGUMENT      do not repeat
@@ -431,6 +473,13 @@ type LedgerServer interface {
 	// TrialBalance adds up accounts' balances at one cut, which has all the legs of a transfer or none.
 	// It reads every account, so it can take minutes.
 	TrialBalance(context.Context, *TrialBalanceRequest) (*TrialBalanceResponse, error)
+	// GetBooks returns the settings of the books, and the last day that has been closed.
+	GetBooks(context.Context, *GetBooksRequest) (*Books, error)
+	// SetBooks changes those settings. It needs every range to be up.
+	SetBooks(context.Context, *SetBooksRequest) (*Books, error)
+	// ClosePeriod closes every day up to a date, for good. Once it has returned, no balance as of such a day changes.
+	// It needs every range to be up. After an error the days may be closed in some accounts, so repeat it.
+	ClosePeriod(context.Context, *ClosePeriodRequest) (*Books, error)
 	// Feed sends every entry as it is posted, and a mark every few seconds. It never ends by itself,
 	// and is not served as JSON. If it fails as unavailable or with no name, or sends nothing for
 	// 10 s, call again at another node with the cursor of the last mark.
@@ -501,6 +550,15 @@ func (UnimplementedLedgerServer) TornTransfers(context.Context, *TornTransfersRe
 }
 func (UnimplementedLedgerServer) TrialBalance(context.Context, *TrialBalanceRequest) (*TrialBalanceResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TrialBalance not implemented")
+}
+func (UnimplementedLedgerServer) GetBooks(context.Context, *GetBooksRequest) (*Books, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetBooks not implemented")
+}
+func (UnimplementedLedgerServer) SetBooks(context.Context, *SetBooksRequest) (*Books, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetBooks not implemented")
+}
+func (UnimplementedLedgerServer) ClosePeriod(context.Context, *ClosePeriodRequest) (*Books, error) {
+	return nil, status.Error(codes.Unimplemented, "method ClosePeriod not implemented")
 }
 func (UnimplementedLedgerServer) Feed(*LedgerFeedRequest, grpc.ServerStreamingServer[LedgerFeedResponse]) error {
 	return status.Error(codes.Unimplemented, "method Feed not implemented")
@@ -857,6 +915,60 @@ func _Ledger_TrialBalance_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_GetBooks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetBooksRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).GetBooks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_GetBooks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).GetBooks(ctx, req.(*GetBooksRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_SetBooks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetBooksRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).SetBooks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_SetBooks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).SetBooks(ctx, req.(*SetBooksRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_ClosePeriod_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ClosePeriodRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ClosePeriod(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ClosePeriod_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ClosePeriod(ctx, req.(*ClosePeriodRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_Feed_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(LedgerFeedRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -946,6 +1058,18 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "TrialBalance",
 			Handler:    _Ledger_TrialBalance_Handler,
+		},
+		{
+			MethodName: "GetBooks",
+			Handler:    _Ledger_GetBooks_Handler,
+		},
+		{
+			MethodName: "SetBooks",
+			Handler:    _Ledger_SetBooks_Handler,
+		},
+		{
+			MethodName: "ClosePeriod",
+			Handler:    _Ledger_ClosePeriod_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -190,21 +190,25 @@ const (
 	// It is declined because a sum would not fit 64 bits.
 	Verdict_VERDICT_OVERFLOWED Verdict = 2
 	Verdict_VERDICT_CONFLICT   Verdict = 3
+	// Its effective date has been closed. That needs no record, and leaves the ID unused.
+	Verdict_VERDICT_PERIOD_CLOSED Verdict = 20
 )
 
 // Enum value maps for Verdict.
 var (
 	Verdict_name = map[int32]string{
-		0: "VERDICT_POSTED",
-		1: "VERDICT_DECLINED",
-		2: "VERDICT_OVERFLOWED",
-		3: "VERDICT_CONFLICT",
+		0:  "VERDICT_POSTED",
+		1:  "VERDICT_DECLINED",
+		2:  "VERDICT_OVERFLOWED",
+		3:  "VERDICT_CONFLICT",
+		20: "VERDICT_PERIOD_CLOSED",
 	}
 	Verdict_value = map[string]int32{
-		"VERDICT_POSTED":     0,
-		"VERDICT_DECLINED":   1,
-		"VERDICT_OVERFLOWED": 2,
-		"VERDICT_CONFLICT":   3,
+		"VERDICT_POSTED":        0,
+		"VERDICT_DECLINED":      1,
+		"VERDICT_OVERFLOWED":    2,
+		"VERDICT_CONFLICT":      3,
+		"VERDICT_PERIOD_CLOSED": 20,
 	}
 )
 
@@ -266,6 +270,8 @@ const (
 	Obstacle_OBSTACLE_CURRENCY Obstacle = 13
 	// The leg's hold is not as LegOp.hold_trace says, has expired, or is too small.
 	Obstacle_OBSTACLE_HOLD Obstacle = 14
+	// The effective date has yet to come.
+	Obstacle_OBSTACLE_FUTURE Obstacle = 20
 )
 
 // Enum value maps for Obstacle.
@@ -286,6 +292,7 @@ var (
 		12: "OBSTACLE_DAMAGE",
 		13: "OBSTACLE_CURRENCY",
 		14: "OBSTACLE_HOLD",
+		20: "OBSTACLE_FUTURE",
 	}
 	Obstacle_value = map[string]int32{
 		"OBSTACLE_NONE":           0,
@@ -303,6 +310,7 @@ var (
 		"OBSTACLE_DAMAGE":         12,
 		"OBSTACLE_CURRENCY":       13,
 		"OBSTACLE_HOLD":           14,
+		"OBSTACLE_FUTURE":         20,
 	}
 )
 
@@ -666,7 +674,9 @@ type Post struct {
 	// If set, the amount is to be held for this long. A hold is the only post of its request.
 	HoldMillis int64 `protobuf:"varint,6,opt,name=hold_millis,json=holdMillis,proto3" json:"hold_millis,omitempty"`
 	// As in Put. The default is a hash of the request's ID, plus the post's position.
-	Writer        uint64 `protobuf:"fixed64,7,opt,name=writer,proto3" json:"writer,omitempty"`
+	Writer uint64 `protobuf:"fixed64,7,opt,name=writer,proto3" json:"writer,omitempty"`
+	// The effective date, counted from 1970. The default is today.
+	Effective     int64 `protobuf:"varint,8,opt,name=effective,proto3" json:"effective,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -746,6 +756,13 @@ func (x *Post) GetHoldMillis() int64 {
 func (x *Post) GetWriter() uint64 {
 	if x != nil {
 		return x.Writer
+	}
+	return 0
+}
+
+func (x *Post) GetEffective() int64 {
+	if x != nil {
+		return x.Effective
 	}
 	return 0
 }
@@ -1253,6 +1270,8 @@ type LedgerCall struct {
 	//	*LedgerCall_Older
 	//	*LedgerCall_Statement
 	//	*LedgerCall_Period
+	//	*LedgerCall_BalanceAt
+	//	*LedgerCall_Books
 	Call          isLedgerCall_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1376,6 +1395,24 @@ func (x *LedgerCall) GetPeriod() *PeriodCall {
 	return nil
 }
 
+func (x *LedgerCall) GetBalanceAt() int64 {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerCall_BalanceAt); ok {
+			return x.BalanceAt
+		}
+	}
+	return 0
+}
+
+func (x *LedgerCall) GetBooks() *BooksCall {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerCall_Books); ok {
+			return x.Books
+		}
+	}
+	return nil
+}
+
 type isLedgerCall_Call interface {
 	isLedgerCall_Call()
 }
@@ -1421,6 +1458,16 @@ type LedgerCall_Period struct {
 	Period *PeriodCall `protobuf:"bytes,9,opt,name=period,proto3,oneof"`
 }
 
+type LedgerCall_BalanceAt struct {
+	// The day, counted from 1970.
+	BalanceAt int64 `protobuf:"varint,20,opt,name=balance_at,json=balanceAt,proto3,oneof"`
+}
+
+type LedgerCall_Books struct {
+	// It has no account but the key group of the books.
+	Books *BooksCall `protobuf:"bytes,21,opt,name=books,proto3,oneof"`
+}
+
 func (*LedgerCall_Transfer) isLedgerCall_Call() {}
 
 func (*LedgerCall_Void) isLedgerCall_Call() {}
@@ -1438,6 +1485,10 @@ func (*LedgerCall_Older) isLedgerCall_Call() {}
 func (*LedgerCall_Statement) isLedgerCall_Call() {}
 
 func (*LedgerCall_Period) isLedgerCall_Call() {}
+
+func (*LedgerCall_BalanceAt) isLedgerCall_Call() {}
+
+func (*LedgerCall_Books) isLedgerCall_Call() {}
 
 type NoArguments struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1482,8 +1533,10 @@ type TransferCall struct {
 	Legs []*LegCall `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
 	Data []byte     `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// For a capture: the hold's ID, and the position of the leg that it pays for.
-	Hold          []byte `protobuf:"bytes,4,opt,name=hold,proto3" json:"hold,omitempty"`
-	Payer         uint32 `protobuf:"varint,5,opt,name=payer,proto3" json:"payer,omitempty"`
+	Hold  []byte `protobuf:"bytes,4,opt,name=hold,proto3" json:"hold,omitempty"`
+	Payer uint32 `protobuf:"varint,5,opt,name=payer,proto3" json:"payer,omitempty"`
+	// As in Post.
+	Effective     int64 `protobuf:"varint,6,opt,name=effective,proto3" json:"effective,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1549,6 +1602,13 @@ func (x *TransferCall) GetHold() []byte {
 func (x *TransferCall) GetPayer() uint32 {
 	if x != nil {
 		return x.Payer
+	}
+	return 0
+}
+
+func (x *TransferCall) GetEffective() int64 {
+	if x != nil {
+		return x.Effective
 	}
 	return 0
 }
@@ -1938,7 +1998,8 @@ type LedgerReply struct {
 	First int64 `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
 	Last  int64 `protobuf:"varint,8,opt,name=last,proto3" json:"last,omitempty"`
 	// The period is over.
-	Final         bool `protobuf:"varint,9,opt,name=final,proto3" json:"final,omitempty"`
+	Final         bool        `protobuf:"varint,9,opt,name=final,proto3" json:"final,omitempty"`
+	Books         *BooksTerms `protobuf:"bytes,20,opt,name=books,proto3" json:"books,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2043,6 +2104,13 @@ func (x *LedgerReply) GetFinal() bool {
 	return false
 }
 
+func (x *LedgerReply) GetBooks() *BooksTerms {
+	if x != nil {
+		return x.Books
+	}
+	return nil
+}
+
 // EntryLine is as LedgerEntry, with its date counted from 1970.
 type EntryLine struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2055,6 +2123,7 @@ type EntryLine struct {
 	Transfer      string                 `protobuf:"bytes,7,opt,name=transfer,proto3" json:"transfer,omitempty"`
 	Capture       bool                   `protobuf:"varint,8,opt,name=capture,proto3" json:"capture,omitempty"`
 	Date          int64                  `protobuf:"varint,9,opt,name=date,proto3" json:"date,omitempty"`
+	Effective     int64                  `protobuf:"varint,10,opt,name=effective,proto3" json:"effective,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2152,11 +2221,18 @@ func (x *EntryLine) GetDate() int64 {
 	return 0
 }
 
+func (x *EntryLine) GetEffective() int64 {
+	if x != nil {
+		return x.Effective
+	}
+	return 0
+}
+
 var File_leasekeeper_v1_ledger_op_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\n" +
-	"\x1eleasekeeper/v1/ledger_op.proto\x12\x0eleasekeeper.v1\x1a\x1bleasekeeper/v1/ledger.proto\"\xd3\x02\n" +
+	"\x1eleasekeeper/v1/ledger_op.proto\x12\x0eleasekeeper.v1\x1a\x1bleasekeeper/v1/ledger.proto\x1a!leasekeeper/v1/ledger_books.proto\"\xd3\x02\n" +
 	"\bLedgerOp\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12-\n" +
 	"\x05posts\x18\x02 \x01(\v2\x15.leasekeeper.v1.PostsH\x00R\x05posts\x127\n" +
@@ -2174,7 +2250,7 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x05Posts\x12*\n" +
 	"\x05posts\x18\x01 \x03(\v2\x14.leasekeeper.v1.PostR\x05posts\x12.\n" +
 	"\x06upkeep\x18\x02 \x01(\v2\x16.leasekeeper.v1.UpkeepR\x06upkeep\x12'\n" +
-	"\x0fbefore_revision\x18\x03 \x01(\x03R\x0ebeforeRevision\"\xd3\x01\n" +
+	"\x0fbefore_revision\x18\x03 \x01(\x03R\x0ebeforeRevision\"\xf1\x01\n" +
 	"\x04Post\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x12R\x06amount\x12\x12\n" +
@@ -2184,7 +2260,8 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"unix_milli\x18\x05 \x01(\x03H\x01R\tunixMilli\x88\x01\x01\x12\x1f\n" +
 	"\vhold_millis\x18\x06 \x01(\x03R\n" +
 	"holdMillis\x12\x16\n" +
-	"\x06writer\x18\a \x01(\x06R\x06writerB\b\n" +
+	"\x06writer\x18\a \x01(\x06R\x06writer\x12\x1c\n" +
+	"\teffective\x18\b \x01(\x03R\teffectiveB\b\n" +
 	"\x06_floorB\r\n" +
 	"\v_unix_milli\"\xa7\x03\n" +
 	"\x05LegOp\x12(\n" +
@@ -2232,7 +2309,7 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x06repeat\x18\x04 \x01(\bR\x06repeat\x12,\n" +
 	"\x12expires_unix_milli\x18\x05 \x01(\x03R\x10expiresUnixMilli\x12\x1d\n" +
 	"\n" +
-	"hold_ended\x18\x06 \x01(\tR\tholdEnded\"\xa8\x03\n" +
+	"hold_ended\x18\x06 \x01(\tR\tholdEnded\"\xfc\x03\n" +
 	"\n" +
 	"LedgerCall\x12:\n" +
 	"\btransfer\x18\x01 \x01(\v2\x1c.leasekeeper.v1.TransferCallH\x00R\btransfer\x12\x14\n" +
@@ -2243,15 +2320,19 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x06lookup\x18\x06 \x01(\fH\x00R\x06lookup\x121\n" +
 	"\x05older\x18\a \x01(\v2\x19.leasekeeper.v1.OlderCallH\x00R\x05older\x12=\n" +
 	"\tstatement\x18\b \x01(\v2\x1d.leasekeeper.v1.StatementCallH\x00R\tstatement\x124\n" +
-	"\x06period\x18\t \x01(\v2\x1a.leasekeeper.v1.PeriodCallH\x00R\x06periodB\x06\n" +
+	"\x06period\x18\t \x01(\v2\x1a.leasekeeper.v1.PeriodCallH\x00R\x06period\x12\x1f\n" +
+	"\n" +
+	"balance_at\x18\x14 \x01(\x03H\x00R\tbalanceAt\x121\n" +
+	"\x05books\x18\x15 \x01(\v2\x19.leasekeeper.v1.BooksCallH\x00R\x05booksB\x06\n" +
 	"\x04call\"\r\n" +
-	"\vNoArguments\"\x89\x01\n" +
+	"\vNoArguments\"\xa7\x01\n" +
 	"\fTransferCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12+\n" +
 	"\x04legs\x18\x02 \x03(\v2\x17.leasekeeper.v1.LegCallR\x04legs\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
 	"\x04hold\x18\x04 \x01(\fR\x04hold\x12\x14\n" +
-	"\x05payer\x18\x05 \x01(\rR\x05payer\"\x91\x01\n" +
+	"\x05payer\x18\x05 \x01(\rR\x05payer\x12\x1c\n" +
+	"\teffective\x18\x06 \x01(\x03R\teffective\"\x91\x01\n" +
 	"\aLegCall\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x12R\x06amount\x12\x19\n" +
@@ -2277,7 +2358,7 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\n" +
 	"PeriodCall\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\x94\x03\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xc6\x03\n" +
 	"\vLedgerReply\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\tR\afailure\x12!\n" +
 	"\ffailure_bits\x18\x02 \x01(\rR\vfailureBits\x127\n" +
@@ -2289,7 +2370,8 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\bbookmark\x18\x06 \x01(\v2\x18.leasekeeper.v1.BookmarkR\bbookmark\x12\x14\n" +
 	"\x05first\x18\a \x01(\x03R\x05first\x12\x12\n" +
 	"\x04last\x18\b \x01(\x03R\x04last\x12\x14\n" +
-	"\x05final\x18\t \x01(\bR\x05final\"\xf0\x01\n" +
+	"\x05final\x18\t \x01(\bR\x05final\x120\n" +
+	"\x05books\x18\x14 \x01(\v2\x1a.leasekeeper.v1.BooksTermsR\x05books\"\x8e\x02\n" +
 	"\tEntryLine\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x03R\x03seq\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
@@ -2300,7 +2382,9 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"unix_milli\x18\x06 \x01(\x03H\x00R\tunixMilli\x88\x01\x01\x12\x1a\n" +
 	"\btransfer\x18\a \x01(\tR\btransfer\x12\x18\n" +
 	"\acapture\x18\b \x01(\bR\acapture\x12\x12\n" +
-	"\x04date\x18\t \x01(\x03R\x04dateB\r\n" +
+	"\x04date\x18\t \x01(\x03R\x04date\x12\x1c\n" +
+	"\teffective\x18\n" +
+	" \x01(\x03R\teffectiveB\r\n" +
 	"\v_unix_milli*Z\n" +
 	"\rLedgerSupport\x12\x17\n" +
 	"\x13LEDGER_SUPPORT_NONE\x10\x00\x12\x16\n" +
@@ -2315,12 +2399,13 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"HoldsEnded\x12\x14\n" +
 	"\x10HOLDS_ENDED_NONE\x10\x00\x12\x1b\n" +
 	"\x17HOLDS_ENDED_UNCONTESTED\x10\x01\x12\x13\n" +
-	"\x0fHOLDS_ENDED_ALL\x10\x02*a\n" +
+	"\x0fHOLDS_ENDED_ALL\x10\x02*|\n" +
 	"\aVerdict\x12\x12\n" +
 	"\x0eVERDICT_POSTED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_DECLINED\x10\x01\x12\x16\n" +
 	"\x12VERDICT_OVERFLOWED\x10\x02\x12\x14\n" +
-	"\x10VERDICT_CONFLICT\x10\x03*\xd0\x02\n" +
+	"\x10VERDICT_CONFLICT\x10\x03\x12\x19\n" +
+	"\x15VERDICT_PERIOD_CLOSED\x10\x14*\xe5\x02\n" +
 	"\bObstacle\x12\x11\n" +
 	"\rOBSTACLE_NONE\x10\x00\x12\x13\n" +
 	"\x0fOBSTACLE_CLOSED\x10\x01\x12\x13\n" +
@@ -2337,7 +2422,8 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x11OBSTACLE_FORMAT_1\x10\v\x12\x13\n" +
 	"\x0fOBSTACLE_DAMAGE\x10\f\x12\x15\n" +
 	"\x11OBSTACLE_CURRENCY\x10\r\x12\x11\n" +
-	"\rOBSTACLE_HOLD\x10\x0eB$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
+	"\rOBSTACLE_HOLD\x10\x0e\x12\x13\n" +
+	"\x0fOBSTACLE_FUTURE\x10\x14B$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
 
 var (
 	file_leasekeeper_v1_ledger_op_proto_rawDescOnce sync.Once
@@ -2380,7 +2466,9 @@ var file_leasekeeper_v1_ledger_op_proto_goTypes = []any{
 	(*PeriodCall)(nil),    // 23: leasekeeper.v1.PeriodCall
 	(*LedgerReply)(nil),   // 24: leasekeeper.v1.LedgerReply
 	(*EntryLine)(nil),     // 25: leasekeeper.v1.EntryLine
-	(*Account)(nil),       // 26: leasekeeper.v1.Account
+	(*BooksCall)(nil),     // 26: leasekeeper.v1.BooksCall
+	(*Account)(nil),       // 27: leasekeeper.v1.Account
+	(*BooksTerms)(nil),    // 28: leasekeeper.v1.BooksTerms
 }
 var file_leasekeeper_v1_ledger_op_proto_depIdxs = []int32{
 	8,  // 0: leasekeeper.v1.LedgerOp.posts:type_name -> leasekeeper.v1.Posts
@@ -2406,19 +2494,21 @@ var file_leasekeeper_v1_ledger_op_proto_depIdxs = []int32{
 	20, // 20: leasekeeper.v1.LedgerCall.older:type_name -> leasekeeper.v1.OlderCall
 	21, // 21: leasekeeper.v1.LedgerCall.statement:type_name -> leasekeeper.v1.StatementCall
 	23, // 22: leasekeeper.v1.LedgerCall.period:type_name -> leasekeeper.v1.PeriodCall
-	18, // 23: leasekeeper.v1.TransferCall.legs:type_name -> leasekeeper.v1.LegCall
-	19, // 24: leasekeeper.v1.LegCall.hint:type_name -> leasekeeper.v1.AccountHint
-	22, // 25: leasekeeper.v1.StatementCall.after:type_name -> leasekeeper.v1.Bookmark
-	14, // 26: leasekeeper.v1.LedgerReply.receipts:type_name -> leasekeeper.v1.FirstAnswer
-	19, // 27: leasekeeper.v1.LedgerReply.hints:type_name -> leasekeeper.v1.AccountHint
-	26, // 28: leasekeeper.v1.LedgerReply.account:type_name -> leasekeeper.v1.Account
-	25, // 29: leasekeeper.v1.LedgerReply.entries:type_name -> leasekeeper.v1.EntryLine
-	22, // 30: leasekeeper.v1.LedgerReply.bookmark:type_name -> leasekeeper.v1.Bookmark
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	26, // 23: leasekeeper.v1.LedgerCall.books:type_name -> leasekeeper.v1.BooksCall
+	18, // 24: leasekeeper.v1.TransferCall.legs:type_name -> leasekeeper.v1.LegCall
+	19, // 25: leasekeeper.v1.LegCall.hint:type_name -> leasekeeper.v1.AccountHint
+	22, // 26: leasekeeper.v1.StatementCall.after:type_name -> leasekeeper.v1.Bookmark
+	14, // 27: leasekeeper.v1.LedgerReply.receipts:type_name -> leasekeeper.v1.FirstAnswer
+	19, // 28: leasekeeper.v1.LedgerReply.hints:type_name -> leasekeeper.v1.AccountHint
+	27, // 29: leasekeeper.v1.LedgerReply.account:type_name -> leasekeeper.v1.Account
+	25, // 30: leasekeeper.v1.LedgerReply.entries:type_name -> leasekeeper.v1.EntryLine
+	22, // 31: leasekeeper.v1.LedgerReply.bookmark:type_name -> leasekeeper.v1.Bookmark
+	28, // 32: leasekeeper.v1.LedgerReply.books:type_name -> leasekeeper.v1.BooksTerms
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_op_proto_init() }
@@ -2427,6 +2517,7 @@ func file_leasekeeper_v1_ledger_op_proto_init() {
 		return
 	}
 	file_leasekeeper_v1_ledger_proto_init()
+	file_leasekeeper_v1_ledger_books_proto_init()
 	file_leasekeeper_v1_ledger_op_proto_msgTypes[0].OneofWrappers = []any{
 		(*LedgerOp_Posts)(nil),
 		(*LedgerOp_Balance)(nil),
@@ -2446,6 +2537,8 @@ func file_leasekeeper_v1_ledger_op_proto_init() {
 		(*LedgerCall_Older)(nil),
 		(*LedgerCall_Statement)(nil),
 		(*LedgerCall_Period)(nil),
+		(*LedgerCall_BalanceAt)(nil),
+		(*LedgerCall_Books)(nil),
 	}
 	file_leasekeeper_v1_ledger_op_proto_msgTypes[13].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_op_proto_msgTypes[20].OneofWrappers = []any{}

@@ -44,3 +44,16 @@ func (op Op) By(writer uint64) Op {
 	op.p.GetPut().Writer = writer
 	return op
 }
+
+// AddUpAccounts returns the operation by which package ledger has a range add up its accounts in span,
+// as of a day counted from 1970. It must be alone in its batch.
+func AddUpAccounts(span Span, through int64) Op {
+	op := Scan(span, ScanOptions{})
+	op.p.GetScan().AddUp = &api.AddUp{Through: through}
+	return op
+}
+
+// ChangeBooks returns the operation by which a node gives a range the terms of the ledger's books. Clients may not send it.
+func ChangeBooks(change *api.BooksChange) Op {
+	return Op{&api.Op{Op: &api.Op_Import{Import: &api.Import{Books: change}}}}
+}

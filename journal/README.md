@@ -148,6 +148,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [ledger-holds](ledger-holds.md) | Where the held amount goes, and expiry without timers |
 | [ledger-service](ledger-service.md) | The ledger from any language, failover by hedged calls, and ordered imports |
 | [ledger-at-the-holder](ledger-at-the-holder.md) | Typed calls, a tag in place of a request ID, and why transfers still run in most callers |
+| [books-that-close](books-that-close.md) | One effective date from the votes, sums by day at no cost to a post, and closed days in each range's state |
 | [ledger-and-epochs](ledger-and-epochs.md) | How the ledger learns of a recovery |
 | [etcd-api](etcd-api.md) | etcd's API as a layer over batches |
 | [etcd-snapshots](etcd-snapshots.md) | Making etcd's `Range` a snapshot across ranges |

@@ -7,14 +7,10 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"tallybrook.example/leasekeeper/client"
 )
 
 const (
-	// censusReaders is how many reads are in flight. That is 12,000 a second over round trips of 40 ms.
-	censusReaders = 512
 	// censusPageKeys reaches an account's currency, which at most four of its keys come before.
 	censusPageKeys = 5
 	// leastShare is the fewest merchants' numbers that are worth another reader.
@@ -38,7 +34,8 @@ type countedHead struct {
 	seq              int64
 }
 
-func (c *headCensus) add(m Merchant, currency string, h head) {
+// add takes some accounts of one region, whose balances add up to total.
+func (c *headCensus) add(region, currency string, total *big.Int, numbers []uint32, seqs []int64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	i, known := c.currencies[currency]
@@ -46,9 +43,13 @@ func (c *headCensus) add(m Merchant, currency string, h head) {
 		i = uint32(len(c.totals))
 		c.currencies[currency], c.totals = i, append(c.totals, new(big.Int))
 	}
-	c.totals[i].Add(c.totals[i], big.NewInt(h.balance))
-	c.byRegion[m.Region] = append(c.byRegion[m.Region], countedHead{m.Number, i, h.seq})
-	c.count++
+	c.totals[i].Add(c.totals[i], total)
+	heads := c.byRegion[region]
+	for n, number := range numbers {
+		heads = append(heads, countedHead{number, i, seqs[n]})
+	}
+	c.byRegion[region] = heads
+	c.count += int64(len(numbers))
 }
 
 // takeOff subtracts an entry, if its head had it.
@@ -61,32 +62,52 @@ func (c *headCensus) takeOff(e *FeedEntry) {
 	}
 }
 
-// headReader fills a census. Each of its goroutines hands half of its span to a new one while there is room for more.
+// headReader fills a census.
 type headReader struct {
 	*Ledger
-	prefix  string
-	census  *headCensus
-	readers *errgroup.Group
+	prefix string
+	// day is the last on which the entries that count are effective.
+	day    Date
+	census *headCensus
 }
 
 // readHeads reads the head of every account whose keys start with prefix.
-func (l *Ledger) readHeads(ctx context.Context, prefix string) (*headCensus, error) {
-	r := headReader{Ledger: l, prefix: prefix, census: &headCensus{byRegion: map[string][]countedHead{}, currencies: map[string]uint32{}}}
-	r.readers, ctx = errgroup.WithContext(ctx)
-	r.readers.SetLimit(censusReaders)
-	r.readers.Go(func() error { return r.read(ctx, client.Prefix(prefix)) })
-	err := r.readers.Wait()
+func (l *Ledger) readHeads(ctx context.Context, prefix string, day Date) (*headCensus, error) {
+	r := headReader{l, prefix, day, &headCensus{byRegion: map[string][]countedHead{}, currencies: map[string]uint32{}}}
+	step := r.readKeys
+	if l.typed() {
+		step = r.addUpAtHolder
+	}
+	err := l.eachRange(ctx, client.Prefix(prefix), step)
 	for _, heads := range r.census.byRegion {
 		slices.SortFunc(heads, func(a, b countedHead) int { return cmp.Compare(a.number, b.number) })
 	}
 	return r.census, err
 }
 
-func (r headReader) read(ctx context.Context, rest client.Span) error {
-	for size := censusPageKeys; !isEmpty(rest); {
+func (r headReader) addUpAtHolder(ctx context.Context, rest client.Span) (resume string, _ error) {
+	sums, resume, err := r.addUpOneRange(ctx, rest, r.day)
+	for _, sum := range sums {
+		region := string(sum.Region)
+		if len(sum.Currency) == 0 && !(Merchant{Region: region}).showsUnder(r.prefix) {
+			continue
+		}
+		total, err := r.totalOf(ctx, sum, r.day)
+		if err != nil {
+			return "", err
+		}
+		r.census.add(region, string(sum.Currency), total, sum.Numbers, sum.Seqs)
+	}
+	return resume, err
+}
+
+// readKeys is the step while nodes of release 0.4 remain. It takes a read for each account.
+func (r headReader) readKeys(ctx context.Context, rest client.Span) (resume string, _ error) {
+	// An account's keys are skipped, but other programs' keys have to be read, so pages grow while those last.
+	for size := censusPageKeys; ; size = min(2*size, pageKeys) {
 		page, err := r.scanOneRange(ctx, rest, client.ScanOptions{MaxKeys: size})
 		if err != nil {
-			return err
+			return "", err
 		}
 		for i, kv := range page.KeyValues {
 			if string(kv.Key) < rest.Start {
@@ -97,24 +118,16 @@ func (r headReader) read(ctx context.Context, rest client.Span) error {
 				continue
 			}
 			if err := r.count(ctx, m, page.KeyValues[i:]); err != nil {
-				return err
+				return "", err
 			}
 		}
 		if page.Rest == nil {
-			return nil
+			return "", nil
+		} else if rest.Start > page.Rest.Start || len(page.KeyValues) < size {
+			return max(rest.Start, page.Rest.Start), nil
 		}
-		// An account's keys are skipped, but other programs' keys have to be read, so pages grow while those last.
-		if rest.Start > page.Rest.Start {
-			size = censusPageKeys
-		} else if len(page.KeyValues) == size {
-			size = min(2*size, pageKeys)
-		}
-		rest.Start = max(rest.Start, page.Rest.Start)
-		if half, worthwhile := secondHalf(rest); worthwhile && r.readers.TryGo(func() error { return r.read(ctx, half) }) {
-			rest.End = half.Start
-		}
+		rest.Start = page.Rest.Start
 	}
-	return nil
 }
 
 // count takes the rest of a page, from the first key that shows m's account.
@@ -140,6 +153,6 @@ func (r headReader) count(ctx context.Context, m Merchant, kvs []*client.KeyValu
 		return m.damaged("it has no balance")
 	}
 	h, _, err := m.parseHead(&client.OpResult{Kvs: kvs[:1]})
-	r.census.add(m, currency, h)
+	r.census.add(m.Region, currency, big.NewInt(h.balance), []uint32{m.Number}, []int64{h.seq})
 	return err
 }

@@ -18,7 +18,7 @@ func TestAnAccountThatRelease04SuspendedStaysStopped(t *testing.T) {
 		"void":          l.Void(ctx, buyer, "a"),
 		"capture":       errorOf(l.Capture(ctx, buyer, "a", payment("c", 100))),
 		"reconcile":     errorOf(l.Reconcile(ctx, buyer)),
-		"trial balance": errorOf(l.readHeads(ctx, "")),
+		"trial balance": errorOf(l.readHeads(ctx, "", LastDate)),
 	} {
 		if !isDamage(err) {
 			t.Errorf("the %s gave %v", call, err)

@@ -24,10 +24,10 @@ func (l *Ledger) call(ctx context.Context, m Merchant, call *api.LedgerCall) (*a
 
 // delegateTransfer is Capture of payer's hold, or else Transfer. The call goes to the first leg's holder.
 func (l *Ledger) delegateTransfer(ctx context.Context, t Transfer, payer int, holdID string) ([]Receipt, error) {
-	if err := t.check(); err != nil {
+	if err := t.Check(); err != nil {
 		return nil, err
 	}
-	call := &api.TransferCall{Id: []byte(t.ID), Data: t.Data, Hold: []byte(holdID), Payer: uint32(payer), Legs: make([]*api.LegCall, len(t.Legs))}
+	call := &api.TransferCall{Id: []byte(t.ID), Data: t.Data, Hold: []byte(holdID), Payer: uint32(payer), Effective: int64(t.Effective), Legs: make([]*api.LegCall, len(t.Legs))}
 	for i, leg := range t.Legs {
 		if err := leg.Merchant.check(); err != nil {
 			return nil, err
@@ -139,7 +139,7 @@ func bookmarkOf(b *api.Bookmark) Bookmark {
 }
 
 func (e DatedEntry) proto() *api.EntryLine {
-	line := &api.EntryLine{Seq: e.Seq, Id: []byte(e.ID), Amount: e.Amount, Balance: e.Balance, Data: e.Data, Transfer: e.Transfer, Capture: e.Capture, Date: int64(e.Date)}
+	line := &api.EntryLine{Seq: e.Seq, Id: []byte(e.ID), Amount: e.Amount, Balance: e.Balance, Data: e.Data, Transfer: e.Transfer, Capture: e.Capture, Date: int64(e.Date), Effective: int64(e.Effective)}
 	if !e.Time.IsZero() {
 		line.UnixMilli = new(e.Time.UnixMilli())
 	}
@@ -147,7 +147,7 @@ func (e DatedEntry) proto() *api.EntryLine {
 }
 
 func entryOf(line *api.EntryLine) DatedEntry {
-	e := Entry{Seq: line.Seq, ID: string(line.Id), Amount: line.Amount, Balance: line.Balance, Data: line.Data, Transfer: line.Transfer, Capture: line.Capture}
+	e := Entry{Seq: line.Seq, ID: string(line.Id), Amount: line.Amount, Balance: line.Balance, Data: line.Data, Transfer: line.Transfer, Capture: line.Capture, Effective: Date(line.Effective)}
 	if e.Data == nil {
 		e.Data = []byte{} // An entry with no data has an empty slice, wherever it comes from.
 	}
@@ -159,14 +159,14 @@ func entryOf(line *api.EntryLine) DatedEntry {
 
 // errorBits has the errors that a call's failure can match, each at the position of its bit. Add only to its end.
 var errorBits = [...]error{
-	ErrDeclined, ErrConflict, ErrClosed, ErrHoldEnded, ErrNotFound, ErrNoHold, ErrNoAccount, ErrNotEmpty, ErrCurrency, ErrRewritten, ErrInvalid,
+	ErrDeclined, ErrConflict, ErrClosed, ErrHoldEnded, ErrPeriodClosed, ErrNotFound, ErrNoHold, ErrNoAccount, ErrNotEmpty, ErrCurrency, ErrRewritten, ErrInvalid,
 	client.ErrInvalid, client.ErrOverflow, client.ErrOutcomeUnknown, client.ErrUnavailable, client.ErrOverloaded, client.ErrDiskFull, client.ErrKeysLost,
 	client.ErrDenied,
 }
 
 const (
 	// finalBits are those of the errors that every copy of a call gets.
-	finalBits = 1<<4 - 1
+	finalBits = 1<<5 - 1
 	// damageBit is for a DamageError.
 	damageBit = 1 << 31
 )

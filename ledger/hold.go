@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -83,6 +84,8 @@ func (l *Ledger) Hold(ctx context.Context, m Merchant, h Hold) (HoldReceipt, err
 	}
 	a.ID, a.content, a.hold = holdAnswerID(h.ID), holdDigest(h.Amount, holdDeclined), &h
 	switch record, verdict, err := l.firstAnswer(ctx, m, &a); {
+	case l.mustRetype(err):
+		return l.Hold(ctx, m, h)
 	case errors.Is(err, client.ErrOutOfBounds):
 		return HoldReceipt{}, m.tooManyHolds()
 	case err != nil:
@@ -135,7 +138,7 @@ func (l *Ledger) Capture(ctx context.Context, m Merchant, holdID string, t Trans
 }
 
 func (l *Ledger) capture(ctx context.Context, m Merchant, holdID string, t Transfer, by caller) ([]Receipt, error) {
-	if err := m.checkID(holdID); err != nil {
+	if err := cmp.Or(m.checkID(holdID), l.checkEffective(ctx, t.Effective)); err != nil {
 		return nil, err
 	}
 	payer := slices.IndexFunc(t.Legs, func(leg Leg) bool { return leg.Merchant == m })

@@ -31,6 +31,11 @@ func (l *Ledger) do(ctx context.Context, m Merchant, op *api.LedgerOp) (*client.
 // batchOf addresses op to m, for a call that ends with ctx.
 func (m Merchant) batchOf(ctx context.Context, op *api.LedgerOp) client.Batch {
 	op.Account = m.group()
+	return batchOf(ctx, op)
+}
+
+// batchOf takes an operation that names its key group.
+func batchOf(ctx context.Context, op *api.LedgerOp) client.Batch {
 	if deadline, set := ctx.Deadline(); set && account.MayTakeMore(op) {
 		op.TimeoutMillis = uint32(min(max(time.Until(deadline).Milliseconds(), 1), math.MaxUint32))
 	}
@@ -51,7 +56,7 @@ func outcomeOf(op *api.LedgerOp, result client.Result, err error) (*client.OpRes
 }
 
 func (p Posting) proto() *api.Post {
-	post := &api.Post{Id: []byte(p.ID), Amount: p.Amount, Data: p.Data}
+	post := &api.Post{Id: []byte(p.ID), Amount: p.Amount, Data: p.Data, Effective: int64(p.Effective)}
 	if p.Floor != nil {
 		post.Floor = new(*p.Floor) // The request can outlast the call.
 	}
@@ -246,6 +251,8 @@ func firstAnswerOf(a *api.FirstAnswer) firstAnswer {
 	switch {
 	case a.Verdict == api.Verdict_VERDICT_CONFLICT:
 		first.Err = ErrConflict
+	case a.Verdict == api.Verdict_VERDICT_PERIOD_CLOSED:
+		first.Err = ErrPeriodClosed
 	case a.Verdict == api.Verdict_VERDICT_OVERFLOWED:
 		first.Err = errOverflow
 	case a.Verdict != api.Verdict_VERDICT_POSTED:
@@ -285,6 +292,8 @@ func (s *submission) clear(ctx context.Context, posted *api.Posted, p submitted)
 		return l.allowHolds(ctx, m)
 	case api.Obstacle_OBSTACLE_TOO_MANY_HOLDS:
 		return m.tooManyHolds()
+	case api.Obstacle_OBSTACLE_FUTURE:
+		return errFuture
 	case api.Obstacle_OBSTACLE_CLOSED:
 		return m.because(ErrClosed)
 	case api.Obstacle_OBSTACLE_FORMAT_1:

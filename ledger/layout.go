@@ -148,7 +148,7 @@ func (p Posting) checkSize() error {
 type storedEntry struct {
 	Entry
 	// latest is the highest time of the entries up to this one, in Unix milliseconds.
-	// It is 0 in format 1.
+	// It is 0 in format 1, and stands for the effective date in an entry that has one.
 	latest int64
 	timing timing
 	count  legCount
@@ -168,7 +168,7 @@ func (m Merchant) parseEntry(kv *client.KeyValue) (storedEntry, error) {
 		rest, _ = account.CutNumbers(rest, &e.Amount)
 		e.Capture = e.timing == timeOfLeg && bytes.HasPrefix(rest, []byte(captureMark))
 		rest, ok = account.CutNumbers(rest, &idLength)
-		e.Time = time.UnixMilli(unixMilli).UTC()
+		e.Time, e.Effective = time.UnixMilli(unixMilli).UTC(), Date(account.DayIn(e.latest))
 	} else {
 		rest, ok = account.CutNumbers(rest, &e.Balance, &e.Amount, &idLength)
 	}

@@ -12,16 +12,21 @@ import (
 	"time"
 
 	"github.com/google/go-cmp/cmp"
+	"github.com/google/go-cmp/cmp/cmpopts"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
 	keyspace "tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
 var shop = Merchant{Region: "east", Number: 42}
+
+// anyDay is for comparing the entries of nth, which are effective on the day of the test.
+var anyDay = cmpopts.IgnoreFields(Entry{}, "Effective")
 
 // nth returns a post and, if it follows those before it, its entry.
 func nth(n int64) (Posting, Entry) {
@@ -63,14 +68,14 @@ func wantEntriesAfter(t *testing.T, l *Ledger, oldEntries, count int64) {
 		if _, err := l.Post(t.Context(), shop, p); !errors.Is(err, ErrConflict) {
 			t.Fatalf("post %d with another amount: %v", n, err)
 		}
-		if got, err := l.Lookup(t.Context(), shop, p.ID); err != nil || !cmp.Equal(got, want) {
+		if got, err := l.Lookup(t.Context(), shop, p.ID); err != nil || !cmp.Equal(got, want, anyDay) {
 			t.Fatalf("looking up post %d: %+v, %v", n, got, err)
 		}
 	}
 	for _, limit := range []int{1, 7, MaxList} {
 		got, err := l.List(t.Context(), shop, limit)
 		check(t, err)
-		if diff := cmp.Diff(newestFirst[:min(limit, len(newestFirst))], got); diff != "" {
+		if diff := cmp.Diff(newestFirst[:min(limit, len(newestFirst))], got, anyDay); diff != "" {
 			t.Fatalf("list of %d: %s", limit, diff)
 		}
 	}
@@ -89,7 +94,7 @@ func wantLiveKeys(t *testing.T, kv *client.Client, count int) {
 	page, err := kv.Scan(t.Context(), client.Prefix(shop.String()), client.ScanOptions{})
 	page.KeyValues = slices.DeleteFunc(page.KeyValues, func(kv *client.KeyValue) bool {
 		name := shop.keys().nameIn("", kv.Key)
-		return slices.Contains([]string{refusedKey, listedKey, movedKey, todayKey}, name) || strings.HasPrefix(name, dayMarks)
+		return slices.Contains([]string{refusedKey, listedKey, movedKey, todayKey}, name) || strings.HasPrefix(name, dayMarks) || strings.HasPrefix(name, account.DaySums)
 	})
 	if want := 2 + 2*count; err != nil || len(page.KeyValues) != want {
 		t.Errorf("%d keys are left in the group, want %d: %v", len(page.KeyValues), want, err)
@@ -295,8 +300,8 @@ func TestAPostLooksUpAndWritesThreeKeys(t *testing.T) {
 	_, err := New(s.kv).Post(t.Context(), shop, Posting{ID: strings.Repeat("i", 20), Amount: 12345})
 	check(t, err)
 
-	var e batch.Evaluator
-	view := &countingView{head: []byte("250000 700 1800000000000 490000 0 0")}
+	e := batch.Evaluator{UnixMilli: 1_800_000_000_000, Books: &account.Books{Closed: 20_800, Zone: "Europe/Berlin"}}
+	view := &countingView{head: []byte("250000 700 1000000000020833 490000 0 0")} // It has had an entry that day.
 	check(t, e.Run(sent.Load().Batch, view, keyspace.Span{}, 2, new(api.Response)))
 	var writes int
 	var written int64

@@ -126,7 +126,7 @@ func TestListsThatShareACacheAgreeWithThePosts(t *testing.T) {
 					_, e := nth(n)
 					want = append(want, e)
 				}
-				if diff := cmp.Diff(want, entries); diff != "" {
+				if diff := cmp.Diff(want, entries, anyDay); diff != "" {
 					return fmt.Errorf("a list of %d:\n%s", limit, diff)
 				}
 			}

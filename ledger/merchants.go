@@ -14,6 +14,7 @@ import (
 
 	"tallybrook.example/leasekeeper/client"
 	groups "tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 const (
@@ -29,11 +30,6 @@ const (
 	// excerptBytes is how much is read at a time if the values are wanted too.
 	excerptBytes = 256 << 10
 )
-
-// ledgerKey matches the start of a key that only a ledger has: the region, the merchant's number, and
-// either one of the group's main names or one of the archive's. The region is the shortest that fits,
-// since an archived ID may itself look like a merchant.
-var ledgerKey = regexp.MustCompile(`^([^}]+?)/\{(\d{8})(?:\}/(?:balance$|currency$|e/|id/)|(~(?:e|id|stamped|declined)/))`)
 
 // Merchants yields every merchant that has an account and whose keys start with prefix, such
 // as "east/", in the order of their keys. It includes one whose balance is lost while entries
@@ -213,7 +209,7 @@ func merchantsAmong(kvs []*client.KeyValue, prefix string, span client.Span) mer
 		m, isAccount, next := merchantAt(key)
 		switch page.rest.Start = next; {
 		case !isAccount:
-			if archive := ledgerKey.FindString(key); archive != "" && !archivedID.MatchString(archive) {
+			if archive, _ := account.Place(kv.Key); archive != nil && !archivedID.Match(archive) {
 				// Other listers have the parts that are outside the span.
 				page.archives = append(page.archives, client.Span{Start: key, End: min(next, cmp.Or(span.End, next))})
 			}
@@ -228,15 +224,14 @@ func merchantsAmong(kvs []*client.KeyValue, prefix string, span client.Span) mer
 
 // merchantAt returns the merchant whose account a key shows, if any, and the first key that could show another.
 func merchantAt(key string) (m Merchant, isAccount bool, next string) {
-	match := ledgerKey.FindStringSubmatch(key)
+	start, isAccount := account.Place([]byte(key))
 	switch {
-	case match == nil:
+	case start == nil:
 		return Merchant{}, false, key + "\x00"
-	case match[3] != "":
-		return Merchant{}, false, client.Prefix(match[0]).End
+	case isAccount:
+		m = merchantOfGroup(start)
 	}
-	m = matchedMerchant(match)
-	return m, true, client.Prefix(m.String()).End
+	return m, isAccount, client.Prefix(string(start)).End
 }
 
 // checkListable refuses an account whose keys lie in another's archive, where no listing or trial balance looks.

@@ -37,7 +37,7 @@ const (
 )
 
 // Answer is the final answer for one post: a receipt, or else an Err that matches
-// ErrDeclined or ErrConflict.
+// ErrDeclined, ErrConflict or ErrPeriodClosed.
 type Answer struct {
 	Receipt
 	Err error
@@ -69,6 +69,11 @@ func (l *Ledger) PostAll(ctx context.Context, m Merchant, posts []Posting) ([]An
 
 // postAsFarAsPossible takes posts that have been checked. After an error, those that have no answer yet have the zero Answer, or none.
 func (l *Ledger) postAsFarAsPossible(ctx context.Context, m Merchant, posts []Posting) (_ []Answer, mayHavePosted bool, _ error) {
+	for _, p := range posts {
+		if err := l.checkEffective(ctx, p.Effective); err != nil {
+			return nil, false, err
+		}
+	}
 	if l.typed() {
 		return l.submitAll(ctx, m, posts)
 	}
@@ -94,6 +99,13 @@ func (l *Ledger) postAllInBatches(ctx context.Context, m Merchant, posts []Posti
 	}
 	in := &importer{history: l.history(m)}
 	err := in.postAll(ctx, open)
+	if l.mustRetype(err) {
+		again, more, err := l.submitAll(ctx, m, posts)
+		for i, earlier := range answers {
+			again[i].Repeat = again[i].Repeat && (earlier.Seq == 0 || earlier.Repeat) // This call has made the others.
+		}
+		return again, more || in.mayHavePosted, err
+	}
 	return answers, in.mayHavePosted, err
 }
 

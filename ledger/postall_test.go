@@ -99,7 +99,7 @@ func TestStatementsFromAnEntry(t *testing.T) {
 			check(t, err)
 			got = append(got, e)
 		}
-		if diff := cmp.Diff(want, got); diff != "" {
+		if diff := cmp.Diff(want, got, anyDay); diff != "" {
 			t.Fatalf("from entry %d: %s", first, diff)
 		}
 	}

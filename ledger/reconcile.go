@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"context"
+	"math/big"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // pageKeys is how many entries or IDs are read, copied or deleted at a time.
@@ -51,9 +53,12 @@ func (l *Ledger) addUp(ctx context.Context, m Merchant, s summary, visit func(En
 	// Entries never change, so those up to s.Entries can be read at leisure.
 	var sum, latest int64
 	var ids receipts
-	moved := fingerprint{first: s.moved.first}
+	moved, days := fingerprint{first: s.moved.first}, daySums{sums: map[Date]*big.Int{}, running: s.running}
 	err := m.walk(ctx, l.kv.Scan, l.kv.Scan, 1, s.Entries, func(e storedEntry) error {
 		sum, latest = sum+e.Amount, max(latest, e.Time.UnixMilli())
+		if days.add(e.Entry); e.Effective != 0 {
+			latest = e.latest
+		}
 		switch {
 		case sum != e.Balance:
 			return m.damaged("entry %d has balance %d, but the entries up to it add up to %d", e.Seq, e.Balance, sum)
@@ -73,6 +78,9 @@ func (l *Ledger) addUp(ctx context.Context, m Merchant, s summary, visit func(En
 	if sum != s.Balance {
 		return m.damaged("the balance is %d, but the %d entries add up to %d", s.Balance, s.Entries, sum)
 	}
+	if err := m.checkDaySums(&days, s.daySums); err != nil {
+		return err
+	}
 	if err := checkIDs(ctx, m, s.Entries, ids); err != nil || moved == s.moved {
 		return err
 	}
@@ -83,6 +91,9 @@ func (l *Ledger) addUp(ctx context.Context, m Merchant, s summary, visit func(En
 type summary struct {
 	Statement
 	moved fingerprint
+	// running is the running day, and daySums has the keys of the other days' sums.
+	running Date
+	daySums []*client.KeyValue
 }
 
 // statement uses one batch, which sees one instant.
@@ -91,7 +102,8 @@ func (in *history) statement(ctx context.Context) (summary, error) {
 	h, found, err := in.readHead(ctx,
 		client.Scan(k.entries(liveEntries, 1, maxSeq), client.ScanOptions{Reverse: true, MaxKeys: 1, KeysOnly: true}),
 		client.Get(k.of(movedKey)),
-		client.Scan(client.Prefix(k.of(openHolds)), client.ScanOptions{MaxKeys: checkedHolds}))
+		client.Scan(client.Prefix(k.of(openHolds)), client.ScanOptions{MaxKeys: checkedHolds}),
+		client.Scan(client.Prefix(k.of(account.DaySums)), client.ScanOptions{}))
 	if err == nil {
 		err = m.checkFunds(h, found[2])
 	}
@@ -101,7 +113,7 @@ func (in *history) statement(ctx context.Context) (summary, error) {
 	if newest := found[0].Kvs; len(newest) > 0 && string(newest[0].Key) != k.entry(liveEntries, h.seq) {
 		return summary{}, m.damaged("%d entries were counted, but the newest is %q", h.seq, newest[0].Key)
 	}
-	s := summary{Statement: Statement{Entries: h.seq, Balance: h.balance}}
+	s := summary{Statement: Statement{Entries: h.seq, Balance: h.balance}, running: Date(account.DayIn(h.latest)), daySums: found[3].Kvs}
 	s.moved, err = m.parseFingerprint(found[1])
 	return s, err
 }

@@ -28,13 +28,16 @@ func (s Server) Archived(group []byte) bool { return s.l.rounds.get(merchantOfGr
 // Serve makes the call in op, which has posts or is whole, and has passed the store's check. id is its request's.
 // begun is what the holder has done for the posts so far, or nil. Exactly one of the results is set.
 func (s Server) Serve(ctx context.Context, op *api.LedgerOp, id *api.RequestID, begun *api.Posted) (*api.OpResult, *api.Error) {
-	m, out := merchantOfGroup(op.Account), new(api.OpResult)
+	out := new(api.OpResult)
 	var err error
 	if posts := op.GetPosts(); posts != nil {
-		out.Posted, err = s.post(ctx, m, posts, account.WriterOf(id), begun)
+		out.Posted, err = s.post(ctx, merchantOfGroup(op.Account), posts, account.WriterOf(id), begun)
+	} else if books := op.GetWhole().GetBooks(); books != nil {
+		out.Reply = new(api.LedgerReply)
+		out.Reply.Books, err = s.books(ctx, books)
 	} else {
 		out.Reply = new(api.LedgerReply)
-		err = s.whole(ctx, m, op.GetWhole(), id, out.Reply)
+		err = s.whole(ctx, merchantOfGroup(op.Account), op.GetWhole(), id, out.Reply)
 	}
 	if err == nil {
 		return out, nil
@@ -68,7 +71,7 @@ func (s Server) post(ctx context.Context, m Merchant, call *api.Posts, writer ui
 	rest := submission{history: *s.l.history(m), ordered: len(call.Posts) > 1, before: call.BeforeRevision, mayHavePosted: begun.GetAdded() > 0}
 	for i := done; i < len(call.Posts); i++ {
 		p := call.Posts[i] // Another attempt may be reading it.
-		own := &api.Post{Id: p.Id, Amount: p.Amount, Data: p.Data, Floor: p.Floor, UnixMilli: p.UnixMilli, HoldMillis: p.HoldMillis, Writer: account.WriterOfPost(p, i, writer)}
+		own := &api.Post{Id: p.Id, Amount: p.Amount, Data: p.Data, Floor: p.Floor, UnixMilli: p.UnixMilli, HoldMillis: p.HoldMillis, Effective: p.Effective, Writer: account.WriterOfPost(p, i, writer)}
 		rest.open = append(rest.open, submitted{own, &firsts[i]})
 	}
 	if begun.GetObstacle() == api.Obstacle_OBSTACLE_ARCHIVE {
@@ -90,6 +93,8 @@ func (first firstAnswer) proto() *api.FirstAnswer {
 	switch {
 	case errors.Is(first.Err, ErrConflict):
 		a.Verdict = api.Verdict_VERDICT_CONFLICT
+	case errors.Is(first.Err, ErrPeriodClosed):
+		a.Verdict = api.Verdict_VERDICT_PERIOD_CLOSED
 	case errors.Is(first.Err, client.ErrOverflow):
 		a.Verdict = api.Verdict_VERDICT_OVERFLOWED
 	case first.Err != nil:
@@ -125,6 +130,8 @@ func (s Server) whole(ctx context.Context, m Merchant, whole *api.LedgerCall, id
 		a, err = s.l.Open(ctx, m, string(call.Open))
 	case *api.LedgerCall_Close:
 		a, err = s.l.Close(ctx, m)
+	case *api.LedgerCall_BalanceAt:
+		a.Balance, err = s.l.BalanceAt(ctx, m, Date(call.BalanceAt))
 	case *api.LedgerCall_State:
 		a, err = s.l.Account(ctx, m)
 	default:
@@ -137,7 +144,7 @@ func (s Server) whole(ctx context.Context, m Merchant, whole *api.LedgerCall, id
 // transfer builds its transactions from the request's own writer, and from no clock. Every copy of the call, at any node,
 // then builds the same ones from the same accounts, and so finishes what an earlier copy has left.
 func (s Server) transfer(ctx context.Context, call *api.TransferCall, id *api.RequestID, reply *api.LedgerReply) error {
-	t := Transfer{ID: string(call.Id), Data: call.Data, Legs: make([]Leg, len(call.Legs))}
+	t := Transfer{ID: string(call.Id), Data: call.Data, Effective: Date(call.Effective), Legs: make([]Leg, len(call.Legs))}
 	for i, leg := range call.Legs {
 		t.Legs[i] = Leg{Merchant: merchantOfGroup(leg.Account), Amount: leg.Amount, Floor: leg.Floor}
 		if m := t.Legs[i].Merchant; s.l.currencies.get(m) == "" {

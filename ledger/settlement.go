@@ -23,6 +23,9 @@ type settlement struct {
 	// short is the leg whose balance made the latest transaction fail, if one did, and why says how.
 	short *leg
 	why   refusal
+	// effective is the date that the legs ask for, or 0. untimely is set once a leg has been refused for it.
+	effective Date
+	untimely  error
 }
 
 // leg is a Leg on its way.
@@ -49,10 +52,10 @@ func (l *Ledger) newSettlement(t Transfer, holdKey string, by caller) (*settleme
 	if l.transactor == nil {
 		return nil, errNoTransactor
 	}
-	if err := t.check(); err != nil {
+	if err := t.Check(); err != nil {
 		return nil, err
 	}
-	s := &settlement{l: l, typed: l.typed()}
+	s := &settlement{l: l, typed: l.typed(), effective: t.Effective}
 	data := Entry{Transfer: t.name(holdKey), Data: t.Data}.storedData()
 	counts := t.legCounts()
 	for i, given := range t.Legs {
@@ -138,6 +141,9 @@ func (s *settlement) whole() bool {
 
 // decide posts or refuses a transfer whose accounts have just been read, and have no record of its ID.
 func (s *settlement) decide(ctx context.Context) error {
+	if s.untimely != nil {
+		return s.untimely
+	}
 	// A refusal cannot be recorded in an account that is not open yet, so that comes first.
 	closed := false
 	for _, g := range s.legs {

@@ -12,7 +12,7 @@ import (
 
 // proto returns g as it would be posted.
 func (s *settlement) proto(g *leg) *api.LegOp {
-	post := &api.Post{Id: []byte(g.ID), Amount: g.Amount, Data: g.Data, Writer: g.writer}
+	post := &api.Post{Id: []byte(g.ID), Amount: g.Amount, Data: g.Data, Writer: g.writer, Effective: int64(s.effective)}
 	if g.Floor != nil {
 		post.Floor = new(*g.Floor) // The request can outlast the call.
 	}
@@ -32,7 +32,10 @@ func (s *settlement) proto(g *leg) *api.LegOp {
 // transact posts the given legs. If it returns nil and they have no answers, the accounts must be read.
 func (s *settlement) transact(ctx context.Context, legs []*leg) error {
 	if s.short = nil; !s.typed {
-		return s.transactGeneral(ctx, legs)
+		if err := s.transactGeneral(ctx, legs); !s.l.mustRetype(err) {
+			return err
+		}
+		s.typed = true
 	}
 	results, err := s.send(ctx, legs, s.proto)
 	for i, posted := range results {
@@ -97,6 +100,11 @@ func (s *settlement) refusedBy(g *leg, judged *api.Posted) error {
 	switch {
 	case judged == nil || account.Accepted(judged):
 		return errUnreadable
+	case len(judged.Answers) > 0 && judged.Answers[0].Verdict == api.Verdict_VERDICT_PERIOD_CLOSED:
+		// The vote has waited for any earlier copy of the leg, and no later one can vote yes. Reading the accounts finds one that has committed.
+		s.untimely = ErrPeriodClosed
+	case judged.Obstacle == api.Obstacle_OBSTACLE_FUTURE:
+		s.untimely = errFuture
 	case len(judged.Answers) > 0 && judged.Answers[0].Verdict == api.Verdict_VERDICT_OVERFLOWED:
 		s.short, s.why = g, overflowed
 	case len(judged.Answers) > 0:

@@ -42,7 +42,13 @@ func (s *settlement) mend(ctx context.Context) error {
 			return postable[0].lost(fmt.Sprintf("an account has since been opened in another currency (%v)", err))
 		}
 	}
-	s.mending = true
+	// The lost legs take the date of the others, even if that day has been closed.
+	kept := s.answeredWith(nil)
+	e, err := s.l.entry(ctx, kept.m, kept.answer.Seq)
+	if err != nil {
+		return err
+	}
+	s.mending, s.effective = true, cmp.Or(e.Effective, DateOf(e.Time))
 	return s.transact(ctx, postable)
 }
 

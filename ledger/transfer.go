@@ -29,6 +29,8 @@ type Transfer struct {
 	Legs []Leg
 	// Data is stored with every leg.
 	Data []byte
+	// Effective is as in a Posting. All the legs have the same, even if they commit on both sides of midnight.
+	Effective Date
 }
 
 // Leg is one account's share of a transfer.
@@ -59,6 +61,9 @@ type caller struct {
 }
 
 func (l *Ledger) transfer(ctx context.Context, t Transfer, by caller) ([]Receipt, error) {
+	if err := l.checkEffective(ctx, t.Effective); err != nil {
+		return nil, err
+	}
 	if l.delegates() {
 		return l.delegateTransfer(ctx, t, 0, "")
 	}
@@ -69,7 +74,8 @@ func (l *Ledger) transfer(ctx context.Context, t Transfer, by caller) ([]Receipt
 	return s.run(ctx, !s.guessCurrencies())
 }
 
-func (t Transfer) check() error {
+// Check returns the ErrInvalid that t's legs and data would get, or nil.
+func (t Transfer) Check() error {
 	if n := len(t.Legs); n < 2 || n > MaxLegs {
 		return fmt.Errorf("%w: a transfer has 2 to %d legs, not %d", ErrInvalid, MaxLegs, n)
 	}

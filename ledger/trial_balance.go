@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,29 +25,42 @@ type TrialBalance struct {
 // transfers go on. The cut has every entry that was acknowledged before the call, and all the legs
 // of a transfer or none. So if only transfers have moved a currency, and no account is left out, its total is zero.
 //
-// It makes one to five reads for each account, and needs about 20 bytes of memory for each. It also
+// Each leaseholder adds up its own ranges, and the caller needs about 20 bytes of memory for each account. It also
 // needs a feed, and fails with client.ErrCompacted if it takes longer than nodes keep changes.
 func (l *Ledger) TrialBalance(ctx context.Context, prefix string) (TrialBalance, error) {
+	return l.trialBalance(ctx, prefix, LastDate)
+}
+
+// TrialBalanceAt is TrialBalance for the entries that are effective by the end of a day, as in BalanceAt. All the
+// legs of a transfer have one effective date, so the same totals are zero. Those of a closed day never change.
+func (l *Ledger) TrialBalanceAt(ctx context.Context, prefix string, day Date) (TrialBalance, error) {
+	if err := l.needDates(ctx); err != nil {
+		return TrialBalance{}, err
+	}
+	return l.trialBalance(ctx, prefix, day)
+}
+
+func (l *Ledger) trialBalance(ctx context.Context, prefix string, day Date) (TrialBalance, error) {
 	if _, inside, _ := strings.Cut(prefix, "}"); inside != "" {
 		return TrialBalance{}, fmt.Errorf("%w: the prefix %.100q has only a part of an account", ErrInvalid, prefix)
 	}
-	result, err := l.addUpAtACut(ctx, prefix)
+	result, err := l.addUpAtACut(ctx, prefix, day)
 	if errors.Is(err, client.ErrCompacted) {
 		// Replicas that have just been rebuilt or confirmed may have no changes from as far back as the cut.
-		return l.addUpAtACut(ctx, prefix)
+		return l.addUpAtACut(ctx, prefix, day)
 	}
 	return result, err
 }
 
-func (l *Ledger) addUpAtACut(ctx context.Context, prefix string) (TrialBalance, error) {
+func (l *Ledger) addUpAtACut(ctx context.Context, prefix string, day Date) (TrialBalance, error) {
 	// The reads start after the cut's mark, so each head has every entry that had committed by then.
 	cut, err := l.markNow(ctx, prefix)
 	if err != nil {
 		return TrialBalance{}, err
 	}
-	heads, err := l.readHeads(ctx, prefix)
+	heads, err := l.readHeads(ctx, prefix, day)
 	if err == nil {
-		err = l.takeOffLaterEntries(ctx, prefix, cut, heads)
+		err = l.takeOffLaterEntries(ctx, prefix, day, cut, heads)
 	}
 	if err != nil {
 		return TrialBalance{}, err
@@ -68,7 +82,7 @@ func (l *Ledger) markNow(ctx context.Context, prefix string) (*client.Mark, erro
 }
 
 // takeOffLaterEntries subtracts the entries that committed after the cut, and before their heads were read.
-func (l *Ledger) takeOffLaterEntries(ctx context.Context, prefix string, cut *client.Mark, heads *headCensus) error {
+func (l *Ledger) takeOffLaterEntries(ctx context.Context, prefix string, day Date, cut *client.Mark, heads *headCensus) error {
 	end, err := l.markNow(ctx, prefix)
 	if err != nil || end.Time <= cut.Time {
 		return err
@@ -84,7 +98,7 @@ func (l *Ledger) takeOffLaterEntries(ctx context.Context, prefix string, cut *cl
 			return event.Damage
 		case event.Mark.GetTime() >= end.Time:
 			return nil
-		case e != nil && e.CommitTime > cut.Time:
+		case e != nil && e.CommitTime > cut.Time && cmp.Or(e.Effective, DateOf(e.Time)) <= day:
 			heads.takeOff(e)
 		}
 	}

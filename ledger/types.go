@@ -101,8 +101,11 @@ type Posting struct {
 	// less any holds. It is not part of the content: a repeat returns the first answer under any floor.
 	Floor *int64
 	// Time is the entry's time, to the millisecond. Zero means the time of its commit.
-	// It is not part of the content either, and has no effect on the entry's date.
+	// It is not part of the content either, and has no effect on the entry's dates.
 	Time time.Time
+	// Effective is the day in the books' time zone from which the entry counts in BalanceAt. Zero means today. A closed
+	// day gets ErrPeriodClosed, and one that has yet to come ErrInvalid. It is not part of the content.
+	Effective Date
 }
 
 func (p Posting) checkTime() error {
@@ -137,6 +140,8 @@ type Entry struct {
 	Transfer string
 	// Capture is set in every leg of a transfer that captured a hold, unless release 0.3 posted it.
 	Capture bool
+	// Effective is the same in every leg of one transfer. It is zero in an entry from before the upgrade to release 0.5 was final.
+	Effective Date
 }
 
 // Statement is a merchant's account at one instant.

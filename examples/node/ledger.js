@@ -17,7 +17,7 @@ const definition = protoLoader.loadSync(proto, { longs: String, defaults: true, 
 const Service = grpc.loadPackageDefinition(definition).leasekeeper.v1.Ledger;
 
 // These errors are recorded, so every copy of the call gets the same one.
-const finalErrors = new Set(['declined', 'conflict', 'closed', 'hold-ended']);
+const finalErrors = new Set(['declined', 'conflict', 'closed', 'hold-ended', 'period-closed']);
 // Repeating at once will not help with these. They speak only for one copy, and another may apply once the cause has gone.
 const refusals = new Set(['not-found', 'invalid', 'damaged', 'rewritten', 'keys-lost', 'no-account', 'not-empty', 'currency', 'denied']);
 // A copy that got one of these has done nothing either.

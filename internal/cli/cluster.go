@@ -37,6 +37,8 @@ type cluster struct {
 	busy bool
 	// id is that of the cluster which the command's first admin call reached. It keeps to that one.
 	id string
+	// checkLedger, if it is set, comes before the command's calls to the ledger.
+	checkLedger func(api.LedgerClient) error
 	// connect is as in client.Options.
 	connect func(ctx context.Context, addr string) (net.Conn, error)
 }

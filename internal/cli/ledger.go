@@ -31,6 +31,8 @@ func newLedgerCommand() *cobra.Command {
 		newLedgerReconcileCommand(),
 		newLedgerTrialBalanceCommand(),
 		newLedgerCloseCommand(),
+		newLedgerClosePeriodCommand(),
+		newLedgerBooksCommand(),
 	)
 	cmd.Long = cmd.Short + `.
 
@@ -45,7 +47,9 @@ line of standard error, in the form {"error":"conflict","message":"..."}.`
 // those from being read from the environment, since a forgotten variable must not move money.
 func addLedgerFlags(cmd *cobra.Command) *cluster {
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) { explicit(cmd.Flags(), flag.Name) })
-	return addClusterFlags(cmd, certs.Client)
+	cluster := addClusterFlags(cmd, certs.Client)
+	cluster.checkLedger = func(books api.LedgerClient) error { return checkDayFlags(cmd, books) }
+	return cluster
 }
 
 // accountCall is a command's way to the account that is its argument.
@@ -180,13 +184,14 @@ changes nothing and prints that answer again. Exits 3 if the post was declined.`
 	cmd.Flags().Var(&amount, "amount", "in the currency's smallest unit, and negative for a debit")
 	cmd.Flags().Var(&floor, "floor", "decline the post if it would leave less than this")
 	data := cmd.Flags().String("data", "", "text to keep with the entry")
+	effective := addEffectiveFlag(cmd)
 	require(cmd, "id", "amount")
 	return onAccount(cmd, func(a accountCall) error {
 		// The service's Post would open a mistyped account by itself.
 		if _, err := a.state(cmd); err != nil {
 			return err
 		}
-		posting := &api.Posting{Id: *id, Amount: *amount.value, Floor: floor.value, Data: []byte(*data)}
+		posting := &api.Posting{Id: *id, Amount: *amount.value, Floor: floor.value, Data: []byte(*data), EffectiveDate: string(*effective)}
 		r, err := a.Post(cmd.Context(), &api.PostRequest{Merchant: a.merchant, Posting: posting})
 		if err != nil {
 			return err
@@ -198,12 +203,21 @@ changes nothing and prints that answer again. Exits 3 if the post was declined.`
 
 func newLedgerBalanceCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:     "balance ACCOUNT",
-		Short:   "Print an account's balance",
-		Example: "  leasekeeper ledger balance east/42",
+		Use:   "balance ACCOUNT",
+		Short: "Print an account's balance",
+		Long: `Print an account's balance. With --at, only the entries that are effective by the
+end of that day count. Holds have no dates, so nothing then counts as held.`,
+		Example: `  leasekeeper ledger balance east/42
+  leasekeeper ledger balance east/42 --at 2027-01-31`,
 	}
+	at := addAtFlag(cmd)
 	return onAccount(cmd, func(a accountCall) error {
 		state, err := a.state(cmd)
+		if err == nil && *at != "" {
+			var then *api.BalanceResponse
+			then, err = a.Balance(cmd.Context(), &api.BalanceRequest{Merchant: a.merchant, At: string(*at)})
+			state = &api.Account{Currency: state.Currency, Balance: then.GetBalance(), Available: then.GetBalance()}
+		}
 		if err != nil {
 			return err
 		}

@@ -65,6 +65,9 @@ func (b *batcher) alone(ctx context.Context, call *api.BatchCall) (*api.BatchAns
 	case *api.BatchCall_PostAll:
 		resp, err := b.books.PostAll(ctx, call.PostAll)
 		return &api.BatchAnswer{Answer: &api.BatchAnswer_PostAll{PostAll: resp}}, err
+	case *api.BatchCall_Transfer:
+		resp, err := b.books.Transfer(ctx, call.Transfer)
+		return &api.BatchAnswer{Answer: &api.BatchAnswer_Transfer{Transfer: resp}}, err
 	}
 	panic(fmt.Sprintf("no command sends %T in a batch", call.Call))
 }

@@ -34,6 +34,7 @@ const (
 var ledgerReads = []string{
 	api.Ledger_GetAccount_FullMethodName, api.Ledger_ListAccounts_FullMethodName, api.Ledger_Lookup_FullMethodName, api.Ledger_TornTransfers_FullMethodName,
 	api.Ledger_Statement_FullMethodName, api.Ledger_Reconcile_FullMethodName, api.Ledger_TrialBalance_FullMethodName,
+	api.Ledger_Balance_FullMethodName, api.Ledger_GetBooks_FullMethodName,
 }
 
 // withLedger calls use with the nodes' Ledger service, which is all that a certificate for the ledger may call.
@@ -45,7 +46,13 @@ func (c *cluster) withLedger(use func(api.LedgerClient) error) error {
 	}
 	pool := rpc.NewPool(security)
 	defer pool.Close()
-	return use(api.NewLedgerClient(&ledgerConn{cluster: c, pool: pool}))
+	books := api.NewLedgerClient(&ledgerConn{cluster: c, pool: pool})
+	if c.checkLedger != nil {
+		if err := c.checkLedger(books); err != nil {
+			return err
+		}
+	}
+	return use(books)
 }
 
 // ledgerConn sends calls to one node, and chooses again when one fails.
@@ -73,7 +80,7 @@ func ledgerErrorName(err error) string {
 
 var errLacksCall = errors.New("runs an earlier release, which lacks this call: upgrade it, or name another node with --addr")
 
-var ledgerExits = map[string]int{"declined": exitNo, "hold-ended": exitNo, "invalid": exitUsage}
+var ledgerExits = map[string]int{"declined": exitNo, "hold-ended": exitNo, "period-closed": exitNo, "invalid": exitUsage}
 
 func (l *ledgerConn) Invoke(ctx context.Context, method string, req, reply any, opts ...grpc.CallOption) error {
 	ctx, cancel := context.WithTimeout(ctx, l.cluster.timeout)

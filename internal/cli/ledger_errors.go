@@ -21,7 +21,7 @@ type ledgerFailure struct {
 }
 
 func isLedgerCommand(cmd *cobra.Command) bool {
-	return cmd.HasParent() && cmd.Parent().Name() == "ledger"
+	return cmd.HasParent() && (cmd.Parent().Name() == "ledger" || isLedgerCommand(cmd.Parent()))
 }
 
 // failureName returns the service's name for the error with which a ledger command exits, or "failed" if it has none.

@@ -147,7 +147,7 @@ func (f *ledgerFeed) print(resp *api.LedgerFeedResponse) error {
 			continue
 		}
 		f.printed[account] = printedEntry{e.GetSeq(), max(posted.CommitTime, f.printed[account].commitTime)}
-		line := entryLine{blob(account), e.Seq, append(e.RawId, e.Id...), e.Amount, e.Balance, sheet.Time(e), e.Transfer, e.Capture, e.Data, posted.CommitTime}
+		line := entryLine{blob(account), e.Seq, append(e.RawId, e.Id...), e.Amount, e.Balance, sheet.Time(e), e.EffectiveDate, e.Transfer, e.Capture, e.Data, posted.CommitTime}
 		if err := f.out.print(line); err != nil {
 			return err
 		}
@@ -174,6 +174,7 @@ type entryLine struct {
 	Amount     int64  `json:"amount,string"`
 	Balance    int64  `json:"balance,string"`
 	Time       string `json:"time,omitempty"`
+	Effective  string `json:"effective,omitempty"`
 	Transfer   string `json:"transfer,omitempty"`
 	Capture    bool   `json:"capture,omitempty"`
 	Data       blob   `json:"data,omitempty"`

@@ -35,9 +35,13 @@ func newLedgerImportCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Post the rows of a CSV file",
 		Long: `Post the rows of a CSV file, or of standard input if FILE is -. It has the columns
-account, id and amount, and may have time, data and currency. Commas, semicolons or
-tabs may separate them. A time starts with its year, and is in UTC unless it gives a
-zone. No two rows of one account may have the same ID.
+account, id and amount, and may have time, effective, kind, data and currency. Commas,
+semicolons or tabs may separate them. A time starts with its year, and is in UTC unless
+it gives a zone. No two rows of one account may have the same ID.
+
+A row counts in the books from its effective date, or else from the day of its time.
+Its kind is post or transfer. The rows of the kind transfer that share an ID are the
+legs of one transfer. Those are made after the posts, in no fixed order.
 
 Any other column refuses the file, since it may mark a row as a debit or as failed.
 If it changes nothing about what is to be posted, name it with --ignore-column.
@@ -45,7 +49,8 @@ If it changes nothing about what is to be posted, name it with --ignore-column.
 Nothing is posted unless every row can be read, and every account is open and has its
 rows' currency. Each account's rows are then posted in order. If the command stops,
 run it again: no row is posted twice. A row whose ID already belongs to another post,
-or that would overflow the balance, is named and left out, and the command then fails.
+whose date has been closed, or that would overflow the balance, is named and left out,
+and the command then fails.
 
 A statement's legs are never posted. Repeat their transfers and captures first.`,
 		Example: `  leasekeeper ledger import sales.csv
@@ -64,7 +69,10 @@ A statement's legs are never posted. Repeat their transfers and captures first.`
 			return exitError{fmt.Errorf("%w\nNothing was posted", err), exitUsage}
 		}
 		return cluster.withLedger(func(books api.LedgerClient) error {
-			run := &importRun{books: books, batches: newBatcher(books), accounts: file.Accounts, result: importResult{Refused: []refusedRow{}}}
+			run := &importRun{
+				books: books, batches: newBatcher(books), accounts: file.Accounts, payments: file.Payments, statement: file.Statement,
+				currencies: map[ledger.Merchant]string{}, result: importResult{Refused: []refusedRow{}},
+			}
 			status := func() string { return fmt.Sprintf("posted %d of %s", run.answered(), count(file.RowCount, "row")) }
 			result, err := meanwhile(cmd, status, func() (importResult, error) { return run.all(cmd.Context()) })
 			if err != nil {
@@ -97,15 +105,21 @@ func (r importResult) err() error {
 	if len(r.Refused) == 0 {
 		return nil
 	}
-	code, name, mistakes := exitNo, "declined", make([]error, len(r.Refused))
+	code, name, mistakes := exitNo, r.Refused[0].Error, make([]error, len(r.Refused))
 	for i, row := range r.Refused {
-		why := "was declined"
-		if row.Error != "declined" {
-			code, name, why = exitFailed, "conflict", "is in conflict with an earlier post, which has another amount or other data"
+		if row.Error == "conflict" {
+			code, name = exitFailed, row.Error
 		}
-		mistakes[i] = fmt.Errorf("line %d: the ID %s of %s %s", row.Line, row.ID, row.Account, why)
+		mistakes[i] = fmt.Errorf("line %d: the ID %s of %s %s", row.Line, row.ID, row.Account, rowRefusals[row.Error])
 	}
 	return exitError{namedError{firstMistakes(mistakes), name}, code}
+}
+
+// rowRefusals has the final answers that leave a row out, by their names.
+var rowRefusals = map[string]string{
+	"declined":      "was declined",
+	"conflict":      "is in conflict with an earlier post, which has another amount or other data",
+	"period-closed": "is effective on a day that has been closed (period-closed)",
 }
 
 func firstMistakes(all []error) error {
@@ -120,9 +134,15 @@ type importRun struct {
 	books    api.LedgerClient
 	batches  *batcher
 	accounts []*sheet.Account
+	payments []*sheet.Payment
+	// statement means that the legs are in no payment.
+	statement bool
+	calendar  importCalendar
 
-	mu     sync.Mutex
-	result importResult
+	mu sync.Mutex
+	// currencies has each account's, if the file has payments.
+	currencies map[ledger.Merchant]string
+	result     importResult
 }
 
 func (r *importRun) answered() int {
@@ -134,18 +154,24 @@ func (r *importRun) answered() int {
 func (r *importRun) all(ctx context.Context) (importResult, error) {
 	err := r.checkAccounts(ctx)
 	if err == nil {
+		err = cmp.Or(r.checkPayments(), r.checkDates(ctx))
+	}
+	if err == nil && r.statement {
 		err = r.checkLegs(ctx)
 	}
 	if err != nil {
 		return importResult{}, fmt.Errorf("%w\nNothing was posted", err)
 	}
-	switch err := r.eachPart(ctx, r.post); {
+	if err = r.eachPart(ctx, r.post); err == nil {
+		err = r.transfer(ctx)
+	}
+	switch {
 	case ledgerErrorName(err) != "":
 		return importResult{}, fmt.Errorf("%w\nSome rows may have been posted: put that right, and import the same file again", err)
 	case err != nil:
 		return importResult{}, exitError{fmt.Errorf("%w\nSome rows may have been posted: import the same file again to post the rest", err), exitUnknown}
 	}
-	slices.SortFunc(r.result.Refused, func(a, b refusedRow) int { return a.Line - b.Line })
+	slices.SortStableFunc(r.result.Refused, func(a, b refusedRow) int { return a.Line - b.Line })
 	return r.result, nil
 }
 
@@ -181,7 +207,11 @@ func (r *importRun) checkAccounts(ctx context.Context) error {
 			case state.GetClosed():
 				mistakes[first+i] = fmt.Errorf("line %d: %w: %s", account.FirstLine, namedError{ledger.ErrClosed, "closed"}, account.Merchant.Name())
 			default:
-				mistakes[first+i] = checkCurrency(account, state.GetCurrency())
+				if mistakes[first+i] = checkCurrency(account, state.GetCurrency()); len(r.payments) > 0 {
+					r.mu.Lock()
+					r.currencies[account.Merchant] = state.GetCurrency()
+					r.mu.Unlock()
+				}
 			}
 		}
 		return nil
@@ -227,7 +257,7 @@ func (r *importRun) postInOneBatch(ctx context.Context, rows []sheet.Row) error 
 			req = &api.PostAllRequest{Merchant: ledgerapi.Merchant(row.Merchant)}
 			calls = append(calls, &api.BatchCall{Call: &api.BatchCall_PostAll{PostAll: req}})
 		}
-		req.Postings = append(req.Postings, postingOf(row))
+		req.Postings = append(req.Postings, r.postingOf(row))
 	}
 	answers, failures := r.batches.call(ctx, calls)
 	for i, call := range calls {
@@ -240,8 +270,8 @@ func (r *importRun) postInOneBatch(ctx context.Context, rows []sheet.Row) error 
 	return nil
 }
 
-func postingOf(row sheet.Row) *api.Posting {
-	p := &api.Posting{Id: row.ID, Amount: row.Amount, Data: row.Data}
+func (r *importRun) postingOf(row sheet.Row) *api.Posting {
+	p := &api.Posting{Id: row.ID, Amount: row.Amount, Data: row.Data, EffectiveDate: r.calendar.dateOf(row)}
 	if !row.Time.IsZero() {
 		p.UnixMilli = new(row.Time.UnixMilli())
 	}

@@ -79,15 +79,16 @@ func (a accountCall) eachEntry(cmd *cobra.Command, page *api.StatementResponse, 
 }
 
 type statementLine struct {
-	Seq      int64      `json:"seq,string"`
-	Date     string     `json:"date"`
-	Time     string     `json:"time,omitempty"`
-	ID       blob       `json:"id"`
-	Amount   int64      `json:"amount,string"`
-	Balance  int64      `json:"balance,string"`
-	Data     blob       `json:"data"`
-	Kind     sheet.Kind `json:"kind"`
-	Transfer string     `json:"transfer,omitempty"`
+	Seq       int64      `json:"seq,string"`
+	Date      string     `json:"date"`
+	Time      string     `json:"time,omitempty"`
+	ID        blob       `json:"id"`
+	Amount    int64      `json:"amount,string"`
+	Balance   int64      `json:"balance,string"`
+	Data      blob       `json:"data"`
+	Kind      sheet.Kind `json:"kind"`
+	Transfer  string     `json:"transfer,omitempty"`
+	Effective string     `json:"effective,omitempty"`
 }
 
 // statementColumns has fixed widths, since a statement is printed as it comes.
@@ -106,7 +107,7 @@ func printStatement(cmd *cobra.Command, w io.Writer, each func(func(*api.LedgerE
 	}
 	lines := newList[statementLine](cmd, w, "entries")
 	err := each(func(e *api.LedgerEntry) error {
-		return lines.add(statementLine{e.Seq, e.Date, sheet.Time(e), append(e.RawId, e.Id...), e.Amount, e.Balance, e.Data, sheet.KindOf(e), e.Transfer})
+		return lines.add(statementLine{e.Seq, e.Date, sheet.Time(e), append(e.RawId, e.Id...), e.Amount, e.Balance, e.Data, sheet.KindOf(e), e.Transfer, e.EffectiveDate})
 	})
 	if err == nil {
 		lines.end()

@@ -20,6 +20,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/storage/state/statetest"
+	"tallybrook.example/leasekeeper/ledger"
 )
 
 // ledgerRange is one range whose clock stands at noon on 1 March 2020.
@@ -31,19 +32,31 @@ type ledgerRange struct {
 	lostAnswers int
 }
 
-func (r *ledgerRange) do(_ context.Context, req *api.Request) (*api.Response, error) {
+// ledgerNoon is the time of a ledgerRange.
+var ledgerNoon = clock.Wall(time.Date(2020, 3, 1, 12, 0, 0, 0, time.UTC).UnixNano())
+
+// markAtOnce is the feed of a range in which nothing is in flight.
+func markAtOnce(_ context.Context, _ *api.FeedRequest, deliver func(*api.FeedResponse) error) error {
+	return deliver(&api.FeedResponse{Mark: new(client.Mark)})
+}
+
+func (r *ledgerRange) do(ctx context.Context, req *api.Request) (*api.Response, error) {
+	if op := batch.LedgerOpOf(req.Batch); op.GetWhole().GetBooks() != nil {
+		result, failure := ledger.NewServer(ledger.New(client.FollowFunc(markAtOnce).Through(r.do))).Serve(ctx, op, nil, nil)
+		return &api.Response{Error: failure, Result: &api.BatchResult{Succeeded: true, Results: []*api.OpResult{result}}}, nil
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if shape, err := batch.Check(req); err != nil {
 		return nil, err
 	} else if !shape.Writes {
-		resp, err := r.engine.Read(&api.Request{Batch: req.Batch}, r.at.Desc)
+		resp, err := r.engine.ReadPaced(&api.Request{Batch: req.Batch}, r.at.Desc, nil, ledgerNoon, nil)
 		if err == nil {
 			resp.Revision = r.at.Revision
 		}
 		return resp, err
 	}
-	resp, err := statetest.Write(r.engine, &r.at, req, clock.Wall(time.Date(2020, 3, 1, 12, 0, 0, 0, time.UTC).UnixNano()))
+	resp, err := statetest.Write(r.engine, &r.at, req, ledgerNoon)
 	if r.lostAnswers > 0 {
 		r.lostAnswers--
 		return &api.Response{Error: &api.Error{Code: api.Code_CODE_OUTCOME_UNKNOWN}}, nil
@@ -65,7 +78,7 @@ func serveLedger(t *testing.T) *ledgerRange {
 	}
 	t.Cleanup(func() { _ = engine.Close() })
 	r := &ledgerRange{engine: engine, at: replica.State{Desc: &ranges.Descriptor{ID: 1, Replicas: []ranges.Replica{{ID: 1, Node: 1}}}}}
-	serveNode(t, func(s *grpc.Server, _ string) { ledgerapi.Register(s, ledgerapi.New("", r.do, nil)) })
+	serveNode(t, func(s *grpc.Server, _ string) { ledgerapi.Register(s, ledgerapi.New("", r.do, markAtOnce)) })
 	runSteps(t, step{args: "ledger open east/1 --currency EUR", out: "east/1 is open, with a balance of 0 EUR\n"})
 	return r
 }
@@ -89,8 +102,8 @@ func TestAnAccountFromOpeningToClosing(t *testing.T) {
 		step{args: "ledger close east/1", out: "east/1 is closed\n"},
 		step{args: "ledger post east/1 --id d --amount 1", code: exitFailed, err: "the account is closed"},
 		step{args: "ledger balance east/1", out: "0 EUR (closed)\n"},
-		step{args: "ledger statement east/1 --from 2020-03-01 --to 2020-03-01 --csv", out: "account,seq,date,time,id,amount,balance,currency,data,kind,transfer\n" +
-			"east/1,1,2020-03-01,2020-03-01T12:00:00.000Z,a,100,100,EUR,'=1+1,post,\neast/1,2,2020-03-01,2020-03-01T12:00:00.000Z,c,-100,0,EUR,,post,\n"},
+		step{args: "ledger statement east/1 --from 2020-03-01 --to 2020-03-01 --csv", out: "account,seq,date,time,id,amount,balance,currency,data,kind,transfer,effective\n" +
+			"east/1,1,2020-03-01,2020-03-01T12:00:00.000Z,a,100,100,EUR,'=1+1,post,,2020-03-01\neast/1,2,2020-03-01,2020-03-01T12:00:00.000Z,c,-100,0,EUR,,post,,2020-03-01\n"},
 		step{args: "ledger statement east/1 --from 2020-03-02 --json", out: "{\"entries\":[\n]}\n"},
 		step{args: "ledger statement east/1 --to 2020-02-29 --json", out: "{\"entries\":[\n]}\n"},
 		step{args: "ledger statement east/1 --to 01/03/2020", code: exitUsage, err: "is not a date"},

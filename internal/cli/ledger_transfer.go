@@ -46,6 +46,7 @@ nothing and prints that answer again. Exits 3 if the transfer was declined.`,
 type transferFlags struct {
 	id, data     string
 	legs, floors accountAmounts
+	effective    *dayFlag
 }
 
 func addTransferFlags(cmd *cobra.Command) *transferFlags {
@@ -54,12 +55,13 @@ func addTransferFlags(cmd *cobra.Command) *transferFlags {
 	cmd.Flags().Var(&f.legs, "leg", "an account's amount, which is negative if it pays; repeat it for each account")
 	cmd.Flags().Var(&f.floors, "floor", "decline the transfer if it would leave the account less than this; it may be repeated")
 	cmd.Flags().StringVar(&f.data, "data", "", "text to keep with each leg's entry")
+	f.effective = addEffectiveFlag(cmd)
 	require(cmd, "id", "leg")
 	return f
 }
 
 func (f *transferFlags) request() (*api.LedgerTransferRequest, error) {
-	req := &api.LedgerTransferRequest{Id: f.id, Data: []byte(f.data)}
+	req := &api.LedgerTransferRequest{Id: f.id, Data: []byte(f.data), EffectiveDate: string(*f.effective)}
 	for _, leg := range f.legs {
 		req.Legs = append(req.Legs, &api.Leg{Merchant: ledgerapi.Merchant(leg.account), Amount: leg.amount})
 	}

@@ -22,22 +22,24 @@ func newLedgerTrialBalanceCommand() *cobra.Command {
 		Short: "Add up every account's balance at one moment",
 		Long: `Add up the balances of all accounts by currency, as they stood at one moment. Posts
 and transfers may go on meanwhile. Every transfer is counted whole or not at all,
-so a currency that only transfers have moved adds up to zero.
+so a currency that only transfers have moved adds up to zero. With --at, only the
+entries that are effective by the end of that day count.
 
 Accounts that have no currency are added up under "none". The cursor lets
 'ledger feed' go on from that moment.`,
 		Example: `  leasekeeper ledger trial-balance
+  leasekeeper ledger trial-balance --at 2027-01-31
   leasekeeper ledger trial-balance --prefix east/ --json`,
 		Args: arguments(0, 0),
 	}
-	prefix := addAccountPrefixFlag(cmd)
+	prefix, at := addAccountPrefixFlag(cmd), addAtFlag(cmd)
 	cluster := addLedgerFlags(cmd)
 	cluster.timeout, cmd.Flag("timeout").DefValue = trialBalanceTimeout, trialBalanceTimeout.String()
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		return cluster.withLedger(func(books api.LedgerClient) error {
 			status := func() string { return "adding up the accounts, which needs all their ranges to be up" }
 			resp, err := meanwhile(cmd, status, func() (*api.TrialBalanceResponse, error) {
-				return books.TrialBalance(cmd.Context(), &api.TrialBalanceRequest{Prefix: prefix()})
+				return books.TrialBalance(cmd.Context(), &api.TrialBalanceRequest{Prefix: prefix(), At: string(*at)})
 			})
 			if err != nil {
 				return err

@@ -38,6 +38,7 @@ var kinds = []struct {
 	{ledger.ErrHoldEnded, kind{"hold-ended", codes.FailedPrecondition}},
 	{ledger.ErrNoAccount, kind{"no-account", codes.NotFound}},
 	{ledger.ErrClosed, kind{"closed", codes.FailedPrecondition}},
+	{ledger.ErrPeriodClosed, kind{"period-closed", codes.FailedPrecondition}},
 	{ledger.ErrNotEmpty, kind{"not-empty", codes.FailedPrecondition}},
 	{ledger.ErrCurrency, kind{"currency", codes.FailedPrecondition}},
 	{ledger.ErrRewritten, kind{"rewritten", codes.OutOfRange}},
@@ -70,7 +71,7 @@ func kindOf(err error) kind {
 
 // IsFinal reports whether every copy of a call that has had the named error gets it too.
 func IsFinal(name string) bool {
-	return name == "declined" || name == "conflict" || name == "closed" || name == "hold-ended"
+	return name == "declined" || name == "conflict" || name == "closed" || name == "hold-ended" || name == "period-closed"
 }
 
 // Overloaded returns the error of a call that was refused for load before it was read.

@@ -39,11 +39,16 @@ type ServeFunc func(req *api.Request, ticket *admission.Ticket, done func(*api.R
 // Holder stands in front of a node's store, and makes the ledger's calls that take more than the store's
 // one evaluation. A caller sends those to the account's leaseholder, but any node can make them.
 type Holder struct {
+	// Follow is the node's Feed service for nodes, and is set before the first call.
+	Follow client.FollowFunc
+
 	server  ledger.Server
 	store   ServeFunc
 	route   Route
 	running atomic.Int64
 	paging  chan struct{}
+	// doubts has a value if some range may lack the terms of the books.
+	doubts chan struct{}
 }
 
 // Route takes a request to its ranges, with the node's own rights.
@@ -51,13 +56,16 @@ type Route func(context.Context, *api.Request) *api.Response
 
 // NewHolder returns the holder of a node in the given cluster.
 func NewHolder(cluster string, store ServeFunc, route Route) *Holder {
-	h := &Holder{store: store, route: route, paging: make(chan struct{}, maxPaging)}
-	h.server = ledger.NewServer(ledger.NewInCluster(holdersStore{client.Through(h.do).(client.Transactor)}, cluster))
+	h := &Holder{store: store, route: route, paging: make(chan struct{}, maxPaging), doubts: make(chan struct{}, 1)}
+	follow := client.FollowFunc(func(ctx context.Context, req *api.FeedRequest, deliver func(*api.FeedResponse) error) error {
+		return h.Follow(ctx, req, deliver)
+	})
+	h.server = ledger.NewServer(ledger.NewInCluster(holdersStore{follow.Through(h.do).(*client.Client)}, cluster))
 	return h
 }
 
 // holdersStore is asked only once the upgrade is final, since no call comes sooner.
-type holdersStore struct{ client.Transactor }
+type holdersStore struct{ *client.Client }
 
 // LedgerSupport is the client's method.
 func (holdersStore) LedgerSupport() api.LedgerSupport { return api.LedgerSupport_LEDGER_SUPPORT_OPS }

@@ -145,10 +145,10 @@ func (s *Service) PostAll(ctx context.Context, req *api.PostAllRequest) (*api.Po
 	})
 }
 
-// Balance is ledger.Balance.
+// Balance is ledger.Balance or ledger.BalanceAt.
 func (s *Service) Balance(ctx context.Context, req *api.BalanceRequest) (*api.BalanceResponse, error) {
 	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.BalanceResponse, error) {
-		balance, err := s.books.Balance(ctx, m)
+		balance, err := s.balance(ctx, m, req.At)
 		return &api.BalanceResponse{Balance: balance}, err
 	})
 }
@@ -181,7 +181,7 @@ func posting(p *api.Posting) ledger.Posting {
 	if p == nil {
 		return ledger.Posting{}
 	}
-	out := ledger.Posting{ID: p.Id, Amount: p.Amount, Data: p.Data, Floor: p.Floor}
+	out := ledger.Posting{ID: p.Id, Amount: p.Amount, Data: p.Data, Floor: p.Floor, Effective: effective(p.EffectiveDate)}
 	if p.UnixMilli != nil {
 		// One time in the year 1 is Go's zero, which would mean now. It must be refused like the others.
 		out.Time = time.UnixMilli(max(*p.UnixMilli, -1))
@@ -197,6 +197,9 @@ func entry(e ledger.Entry) *api.LedgerEntry {
 	out := &api.LedgerEntry{Seq: e.Seq, Id: e.ID, Amount: e.Amount, Balance: e.Balance, Data: e.Data, Transfer: e.Transfer, Capture: e.Capture}
 	if !e.Time.IsZero() {
 		out.UnixMilli = new(e.Time.UnixMilli())
+	}
+	if e.Effective != 0 {
+		out.EffectiveDate = e.Effective.String()
 	}
 	if !utf8.ValidString(e.ID) {
 		// Most decoders would refuse the whole response.

@@ -65,10 +65,10 @@ func (s *Service) TornTransfers(ctx context.Context, _ *api.TornTransfersRequest
 	})
 }
 
-// TrialBalance is ledger.TrialBalance.
+// TrialBalance is ledger.TrialBalance or ledger.TrialBalanceAt.
 func (s *Service) TrialBalance(ctx context.Context, req *api.TrialBalanceRequest) (*api.TrialBalanceResponse, error) {
 	return survey(ctx, s, func() (*api.TrialBalanceResponse, error) {
-		found, err := s.books.TrialBalance(ctx, req.Prefix)
+		found, err := s.trialBalance(ctx, req)
 		resp := &api.TrialBalanceResponse{Totals: map[string]string{}, Accounts: found.Accounts, Mark: mark(found.Mark)}
 		for currency, total := range found.Totals {
 			resp.Totals[currency] = total.String()

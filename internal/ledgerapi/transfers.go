@@ -62,7 +62,7 @@ func (s *Service) inTurn(ctx context.Context, t ledger.Transfer, pay func() ([]l
 }
 
 func transferOf(req *api.LedgerTransferRequest) (ledger.Transfer, error) {
-	t := ledger.Transfer{ID: req.GetId(), Data: req.GetData()}
+	t := ledger.Transfer{ID: req.GetId(), Data: req.GetData(), Effective: effective(req.GetEffectiveDate())}
 	for _, leg := range req.GetLegs() {
 		m, err := merchantOf(leg.GetMerchant())
 		if err != nil {

@@ -21,7 +21,9 @@ func (m *member) serveFeeds(s *transport.Servers) *feedserver.Server {
 		Cluster: follow.Cluster{ID: m.id.Cluster, Locate: m.directory.Known, Pull: m.pull},
 		Changes: m.store.Changes, Budget: m.feedBudget, Admission: m.store.Server.Admission(), Closed: m.closed,
 	}
-	api.RegisterFeedServer(s.Nodes, feedserver.New(cfg))
+	forNodes := feedserver.New(cfg)
+	api.RegisterFeedServer(s.Nodes, forNodes)
+	m.books.Follow = forNodes.Run
 	cfg.Check = m.guard.CheckFeed
 	forUsers := feedserver.New(cfg)
 	api.RegisterFeedServer(s.Clients, forUsers)

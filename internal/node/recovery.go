@@ -61,7 +61,7 @@ func (m *member) recovery() *recovery.Service {
 		Clock: m.cfg.Clock,
 		Member: &recovery.Member{
 			Node: m.id.Node, Store: m.store, Tracker: m.tracker, Do: m.router.Do,
-			Callers: m.book.moves, CalledBy: time.Now().Add(moveLasts),
+			Callers: m.book.moves, CalledBy: time.Now().Add(moveLasts), Settled: m.books.DoubtBooks,
 		},
 		Hold: func(ctx context.Context, use func(recovery.Directory) error) error {
 			m.files.Lock()

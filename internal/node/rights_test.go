@@ -203,7 +203,8 @@ func tableOfCalls() map[string][]attempt {
 	add(v1+"Ledger", "Feed", eastAndWest(clients, func(r string) proto.Message { return &api.LedgerFeedRequest{Prefix: r + "/", Cursor: feedOf(r).Cursor} })...)
 	add(v1+"Ledger", "TrialBalance", eastAndWest(clients, func(r string) proto.Message { return &api.TrialBalanceRequest{Prefix: r + "/}is refused once allowed"} })...)
 	add(v1+"Ledger", "Batch BatchStream", attempt{clients, empty}) // TestEachCallOfABatchNeedsItsOwnRights has their calls.
-	add(v1+"Ledger", "TornTransfers", attempt{unrestricted, empty})
+	add(v1+"Ledger", "TornTransfers SetBooks ClosePeriod", attempt{unrestricted, empty})
+	add(v1+"Ledger", "GetBooks", attempt{clients, empty})
 	add(v1+"Feed", "Pull", eastAndWest(readers, func(r string) proto.Message { return &api.PullRequest{Feed: feedOf(r), Credit: 1} })...)
 	for allowed, methods := range map[string]string{clients: "Balance List Lookup Statement GetAccount ListAccounts Reconcile", ledgerWriters: "Post PostAll Transfer Hold Capture Void OpenAccount CloseAccount"} {
 		for method := range strings.FieldsSeq(methods) {

@@ -112,7 +112,7 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	}
 	api.RegisterBackupServer(s.Clients, backup.NewService(backup.Node{
 		Cluster: m.id.Cluster, Members: m.tracker, Store: m.store, Do: m.router.Do, FS: m.cfg.FS, Dir: m.cfg.Dir, Logger: m.log,
-		Revoked: m.security, Version: m.version,
+		Revoked: m.security, Version: m.version, Books: m.books,
 	}))
 	api.RegisterSecurityServer(s.Clients, m.security)
 	api.RegisterSecurityLocalServer(s.Nodes, m.guarded)

@@ -186,6 +186,7 @@ func TestEveryKindOfCallerKeepsItsBooksThroughAnUpgradeAndBack(t *testing.T) {
 	u.roll(t, previous, 1, 2, 3)
 	payInJSON()
 	u.roll(t, present, 1, 2, 3)
+	old, _ = old.rebuilt(t)
 	u.finalize(t)
 	payInJSON()
 	u.within(t, settleTimeout, func(context.Context) error {

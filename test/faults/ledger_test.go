@@ -142,9 +142,10 @@ func TestADeclinedPayoutNeverApplies(t *testing.T) {
 }
 
 // The posts are the specification's own vectors, sent as any language would send them.
+// Such a post is taken only until the upgrade is final.
 func TestAPostWrittenFromTheDocsAppliesOnce(t *testing.T) {
 	t.Parallel()
-	c := newClusterOf(t, 5, 3)
+	c := newUpgrading(t, buildPrevious(t), 3, 6).cluster
 	conn := must(grpc.NewClient(c.Addrs()[0], grpc.WithTransportCredentials(insecure.NewCredentials())))(t)
 	defer conn.Close()
 	page := must(os.ReadFile("../../ledger/testdata/vectors.md"))(t)

@@ -166,18 +166,33 @@ func fingerprint(t *testing.T, dir string) (sum [sha256.Size]byte) {
 	return [sha256.Size]byte(hash.Sum(nil))
 }
 
-// previousTraffic is checked ledger traffic from the previous release's own client.
+// previousTraffic is checked ledger traffic from the previous release's own client, until it is rebuilt.
 type previousTraffic struct {
 	upgrading
 	process        *exec.Cmd
 	report, stderr bytes.Buffer
 	// posts is the file that lists the acknowledged posts.
 	posts string
+	rate  string
+	// earlier is the traffic from before the rebuild, or nil.
+	earlier *previousTraffic
 }
 
 func (u upgrading) startTraffic(t *testing.T, rate string) *previousTraffic {
-	p := &previousTraffic{upgrading: u, posts: filepath.Join(t.TempDir(), "posts.jsonl")}
-	p.process = exec.CommandContext(t.Context(), u.previous, "workload", "ledger",
+	return u.startTrafficOf(t, u.previous, rate)
+}
+
+// rebuilt ends the traffic, and goes on with the present release's client, as a program must before the upgrade is final.
+func (p *previousTraffic) rebuilt(t *testing.T) (*previousTraffic, workload.Report) {
+	report := p.finish(t)
+	next := p.startTrafficOf(t, binary, p.rate)
+	next.earlier = p
+	return next, report
+}
+
+func (u upgrading) startTrafficOf(t *testing.T, program, rate string) *previousTraffic {
+	p := &previousTraffic{upgrading: u, posts: filepath.Join(t.TempDir(), "posts.jsonl"), rate: rate}
+	p.process = exec.CommandContext(t.Context(), program, "workload", "ledger",
 		"--dir", u.Dir(), "--profile", "night", "--rate", rate, "--duration", "0", "--save", p.posts, "--json")
 	p.process.Stdout, p.process.Stderr = &p.report, &p.stderr
 	check(t, p.process.Start())
@@ -203,7 +218,9 @@ func (p *previousTraffic) finish(t *testing.T) (report workload.Report) {
 	if report.Wrong > 0 || report.Unfinished != "" {
 		t.Fatal(report.Err())
 	}
-	posts := bytes.NewReader(must(os.ReadFile(p.posts))(t))
-	check(t, must(workload.Verify(p.ctx, p.ledger(t), posts, workload.DefaultTimeout, func(int64) {}))(t).Err())
+	for ; p != nil; p = p.earlier {
+		posts := bytes.NewReader(must(os.ReadFile(p.posts))(t))
+		check(t, must(workload.Verify(p.ctx, p.ledger(t), posts, workload.DefaultTimeout, func(int64) {}))(t).Err())
+	}
 	return report
 }

@@ -73,6 +73,7 @@ func rollAfterDisksWereTrusted(t *testing.T, previous string) {
 	must(u.runCLI("range", "split", "east/{00000001}"))(t)
 	must(u.runCLI("scrub"))(t)
 	u.roll(t, present, 4, 5, 6)
+	traffic, _ = traffic.rebuilt(t)
 	u.finalize(t)
 	traffic.finish(t)
 	must(u.runCLI("scrub"))(t)

@@ -67,10 +67,39 @@ func rollAndFinalize(t *testing.T, previous string) {
 	})
 	timed("rolling back", func() { u.roll(t, previous, allSix...) })
 	timed("rolling forward again", func() { u.roll(t, present, allSix...) })
+	traffic, earlier := traffic.rebuilt(t)
+	check(t, earlier.Err())
+	for _, account := range []string{"east/1", "west/2"} {
+		must(u.runCLI("ledger", "open", account, "--currency", "EUR"))(t)
+	}
+	must(u.runCLI("ledger", "transfer", "--id", "undated", "--leg", "east/1=-5", "--leg", "west/2=5"))(t)
+	dated := [][]string{
+		{"ledger", "close-period", "2020-01-31"}, {"ledger", "balance", "west/2", "--at", "2020-01-31"}, {"ledger", "trial-balance", "--at", "2020-01-31"},
+		{"ledger", "transfer", "--id", "dated", "--leg", "east/1=-1", "--leg", "west/2=1", "--effective", "2020-02-01"},
+	}
+	for _, args := range dated {
+		if out, err := u.runCLI(args...); err == nil || !strings.Contains(out, "upgrade finalize") {
+			t.Errorf("before the upgrade is final, %q gives %v:\n%s", args, err, out)
+		}
+	}
 	timed("finalizing", func() {
 		u.finalize(t)
+		u.awaitAllKnow(t, u.Nodes...)
 		u.hold(t, 3*time.Second)
 	})
+	// No range has the terms of the books yet.
+	out, err := exec.CommandContext(u.ctx, previous, "workload", "ledger", "--dir", u.Dir(), "--profile", "night", "--rate", "20", "--duration", "1s").CombinedOutput()
+	if err == nil || !strings.Contains(string(out), "rebuild the program") {
+		t.Errorf("once the upgrade is final, a program of release 0.4 gives %v:\n%s", err, out)
+	}
+	for _, args := range dated {
+		must(u.runCLI(args...))(t)
+	}
+	for day, want := range map[string]string{"2020-02-01": "1 EUR\n", "9999-12-30": "6 EUR\n"} {
+		if got := must(u.runCLI("ledger", "balance", "west/2", "--at", day))(t); got != want {
+			t.Errorf("the balance on %s is %q", day, got)
+		}
+	}
 	timed("restarting afterwards", func() {
 		check(t, u.Stop(u.ctx, 1))
 		u.checkShutOut(t, 1)
@@ -80,7 +109,7 @@ func rollAndFinalize(t *testing.T, previous string) {
 
 	report := traffic.finish(t)
 	for _, p := range phases {
-		t.Logf("%s took %v, with a worst wait of %v", p.name, round(p.to.Sub(p.from)), round(report.WorstBetween(p.from, p.to)))
+		t.Logf("%s took %v, with a worst wait of %v", p.name, round(p.to.Sub(p.from)), round(max(earlier.WorstBetween(p.from, p.to), report.WorstBetween(p.from, p.to))))
 	}
 	check(t, report.Err())
 	must(u.runCLI("scrub"))(t)
@@ -138,6 +167,7 @@ func migrateTrustedDisks(t *testing.T, previous string) {
 
 	u.up(t, lab.Options{Dir: u.Dir(), StartFlags: []string{"--migrate"}})
 	u.awaitWhole(t)
+	traffic, _ = traffic.rebuilt(t)
 	u.finalize(t)
 	traffic.finish(t)
 	must(u.runCLI("scrub"))(t)
@@ -178,6 +208,7 @@ func crashWhileFloorsAreRaised(t *testing.T, previous string) {
 	traffic := u.startTraffic(t, "200")
 	u.crashInto(t, present)
 	u.awaitWhole(t)
+	traffic, _ = traffic.rebuilt(t)
 	check(t, u.Inject(u.ctx, lab.Fault{Kind: lab.StallDisk, Nodes: []lab.NodeID{6}}))
 	u.crashFinalizing(t, floorRaised)
 	for _, n := range u.Nodes {
@@ -235,6 +266,7 @@ func crashOnceTheVersionIsStored(t *testing.T, previous string) {
 	traffic := u.startTraffic(t, "200")
 	u.crashInto(t, present)
 	u.awaitWhole(t)
+	traffic, _ = traffic.rebuilt(t)
 	u.crashFinalizing(t, versionKnown)
 	for _, id := range allSix {
 		u.checkShutOut(t, id)
@@ -251,6 +283,7 @@ func missFinalizing(t *testing.T, previous string) {
 	check(t, u.CopyDisk(u.ctx, 1))
 	u.crashInto(t, present)
 	u.awaitWhole(t)
+	traffic, _ = traffic.rebuilt(t)
 
 	t.Log("a node that is down blocks finalizing, until it is decommissioned")
 	check(t, u.Stop(u.ctx, 6))

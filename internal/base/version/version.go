@@ -43,6 +43,8 @@ const (
 	unset Feature = iota
 	// LedgerOps lets leaseholders evaluate the ledger's calls, and store a key's writer with it.
 	LedgerOps
+	// Books lets entries have effective dates, and ranges keep the terms of the ledger's books.
+	Books
 	// ShortTimeouts lets a busy node ask for timeouts and promises of under 250 ms.
 	ShortTimeouts
 	// WholeGroups lets the surviving keys of a partly lost key group be taken out.
@@ -55,6 +57,7 @@ var features = [...]struct {
 }{
 	unset:         {"an unnamed feature", Latest},
 	LedgerOps:     {"the ledger's own operations", V5},
+	Books:         {"effective dates and the books' settings", V5},
 	ShortTimeouts: {"short timeouts", V5},
 	WholeGroups:   {"saving the survivors of a key group", V5},
 }

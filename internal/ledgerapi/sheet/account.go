@@ -19,8 +19,12 @@ type Account struct {
 }
 
 func (a *Account) add(row Row) {
+	var timeIsDay int64
+	if row.TimeIsDay {
+		timeIsDay = 1
+	}
 	// No valid time is before 1970, so -1 can stand for none.
-	for _, n := range [...]int64{int64(row.Line), row.Amount, max(row.Time.UnixMilli(), -1), int64(slices.Index(kinds, row.Kind))} {
+	for _, n := range [...]int64{int64(row.Line), row.Amount, max(row.Time.UnixMilli(), -1), int64(slices.Index(kinds, row.Kind)), int64(row.Effective), timeIsDay} {
 		a.packed = binary.AppendVarint(a.packed, n)
 	}
 	for _, text := range [...]string{row.ID, row.Currency, string(row.Data)} {
@@ -48,7 +52,7 @@ func (a *Account) Rows() iter.Seq[Row] {
 			if unixMilli := number(); unixMilli >= 0 {
 				row.Time = time.UnixMilli(unixMilli).UTC()
 			}
-			row.Kind = kinds[number()]
+			row.Kind, row.Effective, row.TimeIsDay = kinds[number()], ledger.Date(number()), number() != 0
 			row.ID, row.Currency, row.Data = string(text()), string(text()), text()
 			if !yield(row) {
 				return

@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"tallybrook.example/leasekeeper/ledger"
 	"unicode"
 	"unicode/utf8"
 )
@@ -85,6 +87,23 @@ func parseTime(cell string) (time.Time, error) {
 	}
 	return time.Time{}, fmt.Errorf("the time %.40q is not a valid date with its year first, and any zone in digits: write 2027-01-31, or 2027-01-31T09:30:00+01:00", cell)
 }
+
+// isDay takes a cell that parseTime has read.
+func isDay(cell string) bool { return cell != "" && !strings.Contains(cell, ":") }
+
+// parseEffective takes no time of day, since that could fall on another day in the books' time zone.
+func parseEffective(cell string) (ledger.Date, error) {
+	t, err := parseTime(cell)
+	if cell == "" {
+		return 0, nil
+	} else if err != nil || ledger.DateOf(t) < 1 || !t.Equal(t.Truncate(24*time.Hour)) || !isDay(cell) && !midnight.MatchString(cell) {
+		return 0, fmt.Errorf("the effective date %.40q is not a day after 1970-01-01 with its year first: write 2027-01-31", cell)
+	}
+	return ledger.DateOf(t), nil
+}
+
+// midnight is what some spreadsheets add to a date.
+var midnight = regexp.MustCompile(`[ T]0?0:00(:00)?$`)
 
 const (
 	formula = `[\s\p{Z}]*[=+\-@＝＋－＠]|[\t\r\n]`

@@ -14,7 +14,7 @@ const separators = ",;\t"
 
 var (
 	requiredColumns = []string{"account", "id", "amount"}
-	optionalColumns = []string{"time", "data"}
+	optionalColumns = []string{"time", "effective", "data", "kind"}
 	currencyColumns = []string{"currency", "currency code", "ccy"}
 	// A statement also has these. The first two tell its legs from its posts, and the others follow from its rows.
 	kindColumns, derivedColumns = []string{"kind", "transfer"}, []string{"seq", "date", "balance"}
@@ -59,7 +59,7 @@ func findHeader(lines, ignored []string) (header, error) {
 			}
 		}
 	}
-	return header{}, fmt.Errorf("the file has no column named %s: its first row must name the columns account, id and amount, and may name time, data and currency",
+	return header{}, fmt.Errorf("the file has no column named %s: its first row must name the columns account, id and amount, and may name time, effective, kind, data and currency",
 		strings.Join(fewest, " or "))
 }
 

@@ -8,7 +8,7 @@ import (
 func TestAnUnknownColumnRefusesTheFileUnlessItIsIgnored(t *testing.T) {
 	for name, cell := range map[string]string{
 		"side": "debit", "entry_side": "DEBIT", "Af Bij": "Af", "D/K": "D", "Soll/Haben": "S", "status": "failed", "Währung": "USD",
-		"Currency (ISO)": "JPY", "Transaction Currency": "USD", "Transaction Type": "Debit", "kind": "transfer", "date": "2027-01-05", "": "D",
+		"Currency (ISO)": "JPY", "Transaction Currency": "USD", "Transaction Type": "Debit", "kind": "debit", "date": "2027-01-05", "": "D",
 	} {
 		file := []byte("account,id," + name + ",amount\neast/1,a," + cell + ",1250\n")
 		if got, err := readRows(file, "another"); err == nil || !strings.Contains(err.Error(), "--ignore-column") {

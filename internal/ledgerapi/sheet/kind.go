@@ -3,7 +3,9 @@ package sheet
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
+	"strings"
 
 	"tallybrook.example/leasekeeper/api"
 )
@@ -46,15 +48,32 @@ var errNoKinds = errors.New("this statement has no column kind, so it does not t
 // kinds gives each a number, by its place.
 var kinds = []Kind{Post, Transfer, Capture}
 
-// parseKind takes a row's cells in the columns kind and transfer, which only a statement has.
-func (h header) parseKind(word, transfer string) (Kind, error) {
+// transferName is what a statement has in its column transfer.
+var transferName = regexp.MustCompile(`^'?[0-9a-f]{32}$`)
+
+// parseKind reads a row's cells in the columns kind and transfer.
+func (h header) parseKind(cells []string) (Kind, error) {
+	cell := func(name string) string {
+		if i := slices.Index(h.names, name); i >= 0 {
+			return strings.TrimSpace(cells[i])
+		}
+		return ""
+	}
+	word, transfer := cell("kind"), cell("transfer")
 	switch kind := Kind(word); {
-	case !h.statement:
-		return Post, nil
-	case !slices.Contains(kinds, kind):
+	case h.statement && !slices.Contains(kinds, kind):
 		return "", fmt.Errorf("the kind %.40q is not post, transfer or capture", word)
-	case kind == Post && transfer != "":
+	case h.statement && kind == Post && transfer != "":
 		return Transfer, nil
+	case h.statement:
+		return kind, nil
+	// A statement that has lost some columns is not known for one, and may have been told to ignore what marks its legs.
+	case transferName.MatchString(transfer), kind == Capture, kind == Transfer && h.ignores("kind"):
+		return "", errors.New("it looks like a leg from a statement, which would be posted without its other legs: import the statement with all its columns, or remove the columns kind and transfer if every row is a plain post")
+	case h.ignores("kind") || !slices.Contains(h.names, "kind"):
+		return Post, nil
+	case kind != Post && kind != Transfer:
+		return "", fmt.Errorf("the kind %.40q is not post or transfer: if every row is to be posted with its amount as written, give --ignore-column kind", word)
 	default:
 		return kind, nil
 	}

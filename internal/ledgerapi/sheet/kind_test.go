@@ -18,8 +18,10 @@ func TestALegIsNoPostWhileAnyColumnShowsWhatItIs(t *testing.T) {
 			}
 		}
 		for _, row := range []string{cells, strings.Replace(cells, "capture", "transfer", 1)} {
-			if got, err := readRows([]byte(names + "\n" + row)); kept&3 != 0 && err == nil && got.Rows[0].Kind == Post {
-				t.Fatalf("with the columns %s, a leg is a post", names)
+			for _, ignored := range [][]string{nil, {"kind"}, {"transfer"}, {"kind", "transfer", "seq", "date", "balance"}} {
+				if got, err := readRows([]byte(names+"\n"+row), ignored...); kept&3 != 0 && err == nil && got.Rows[0].Kind == Post {
+					t.Fatalf("with the columns %s, and %q ignored, a leg is a post", names, ignored)
+				}
 			}
 		}
 	}

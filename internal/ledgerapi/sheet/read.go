@@ -17,7 +17,7 @@ import (
 // maxMistakes is how many bad rows one error describes.
 const maxMistakes = 20
 
-// Row is one post of a file.
+// Row is one post or one leg of a file.
 type Row struct {
 	// Line is where the row starts, counted from 1.
 	Line     int
@@ -25,8 +25,10 @@ type Row struct {
 	ledger.Posting
 	// Currency is empty unless the row names one. The caller must compare it with the account's.
 	Currency string
-	// Kind is Post unless the row is from a statement. The caller must not post a row of another kind.
+	// Kind is Post unless the row is a leg. The caller must not post a leg by itself.
 	Kind Kind
+	// TimeIsDay means that the row's time is only a date.
+	TimeIsDay bool
 }
 
 // File is what a file asks for.
@@ -34,6 +36,10 @@ type File struct {
 	// Accounts are in the order of their first rows.
 	Accounts []*Account
 	RowCount int
+	// Statement means that the file is one. Its legs are then in no payment, since it may lack their other legs.
+	Statement bool
+	// Payments are in the order of their first rows.
+	Payments []*Payment
 }
 
 // Read reads a whole file, or returns an error that names each bad row. It refuses a column
@@ -50,7 +56,7 @@ func Read(file []byte, ignored ...string) (File, error) {
 	nextLine, stop := iter.Pull2(lines)
 	defer stop()
 	var mistakes []error
-	out := collector{accounts: map[ledger.Merchant]*Account{}, ids: map[uint64]struct{}{}}
+	out := collector{File: File{Statement: h.statement}, accounts: map[ledger.Merchant]*Account{}, payments: map[string]*Payment{}, ids: map[uint64]struct{}{}}
 	for r := newRecords(h, nextLine); len(mistakes) < maxMistakes; {
 		cells, line, err := r.next()
 		if errors.Is(err, io.EOF) {
@@ -70,6 +76,9 @@ func Read(file []byte, ignored ...string) (File, error) {
 			mistakes = append(mistakes, fmt.Errorf("line %d: %w", line, err))
 		}
 	}
+	if len(mistakes) == 0 {
+		mistakes = out.checkPayments()
+	}
 	if len(mistakes) > 0 {
 		return File{}, errors.Join(mistakes...)
 	}
@@ -80,6 +89,7 @@ func Read(file []byte, ignored ...string) (File, error) {
 type collector struct {
 	File
 	accounts map[ledger.Merchant]*Account
+	payments map[string]*Payment
 	// ids has a hash of each row's account and ID.
 	ids map[uint64]struct{}
 }
@@ -108,7 +118,9 @@ func (c *collector) add(row Row) error {
 	}
 	c.ids[hash] = struct{}{}
 	c.RowCount++
-	account.add(row)
+	if account.add(row); row.Kind != Post && !c.Statement {
+		return c.addLeg(row, account)
+	}
 	return nil
 }
 
@@ -144,7 +156,11 @@ func (h header) parse(cells []string) (row Row, err error) {
 	if row.Time, err = parseTime(cell("time")); err != nil {
 		return row, err
 	}
-	if row.Kind, err = h.parseKind(cell("kind"), cell("transfer")); err != nil {
+	row.TimeIsDay = isDay(cell("time"))
+	if row.Effective, err = parseEffective(cell("effective")); err != nil {
+		return row, err
+	}
+	if row.Kind, err = h.parseKind(cells); err != nil {
 		return row, err
 	}
 	if row.Currency, err = h.currencyOf(cells); err != nil {

@@ -136,7 +136,7 @@ func TestExportedTextStaysTextAndImportsAsItWas(t *testing.T) {
 		if err != nil || s.Add(&api.LedgerEntry{Seq: 1, Id: text, Amount: -5, Balance: -5, Data: []byte(text), Date: "2027-01-05"}) != nil || s.Flush() != nil {
 			t.Fatal("cannot write")
 		}
-		if want := fmt.Sprintf("\n'=east/1,1,2027-01-05,,%s,-5,-5,EUR,%[1]s,post,\n", cell); !strings.HasSuffix(file.String(), want) {
+		if want := fmt.Sprintf("\n'=east/1,1,2027-01-05,,%s,-5,-5,EUR,%[1]s,post,,\n", cell); !strings.HasSuffix(file.String(), want) {
 			t.Errorf("%q was written as %q", text, &file)
 		}
 		if back, err := readRows(file.Bytes()); err != nil || back.Rows[0].ID != text || string(back.Rows[0].Data) != text || back.Rows[0].Merchant.Region != "=east" {

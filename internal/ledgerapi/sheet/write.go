@@ -19,7 +19,7 @@ type Statement struct {
 // NewStatement writes the columns' names. The caller must Flush.
 func NewStatement(w io.Writer, m ledger.Merchant, currency string) (*Statement, error) {
 	s := &Statement{out: csv.NewWriter(w), account: textCell(m.Name()), currency: textCell(currency)}
-	return s, s.out.Write([]string{"account", "seq", "date", "time", "id", "amount", "balance", "currency", "data", "kind", "transfer"})
+	return s, s.out.Write([]string{"account", "seq", "date", "time", "id", "amount", "balance", "currency", "data", "kind", "transfer", "effective"})
 }
 
 // Add writes an entry.
@@ -27,7 +27,7 @@ func (s *Statement) Add(e *api.LedgerEntry) error {
 	number := func(n int64) string { return strconv.FormatInt(n, 10) }
 	return s.out.Write([]string{
 		s.account, number(e.Seq), e.Date, Time(e), textCell(e.Id + string(e.RawId)),
-		number(e.Amount), number(e.Balance), s.currency, textCell(string(e.Data)), string(KindOf(e)), textCell(e.Transfer),
+		number(e.Amount), number(e.Balance), s.currency, textCell(string(e.Data)), string(KindOf(e)), textCell(e.Transfer), e.EffectiveDate,
 	})
 }
 

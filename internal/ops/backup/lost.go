@@ -13,6 +13,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
 
@@ -48,6 +49,9 @@ func (s *Service) ChangeLoss(ctx context.Context, req *api.Import) (*api.ChangeL
 		return nil, status.Error(codes.FailedPrecondition, "the cluster holds only part of a backup: finish that restore first")
 	case rules.Version > 0 && !rules.Restore.Unfinished && restoring:
 		return nil, status.Error(codes.FailedPrecondition, "the cluster is not being restored, or another restore has just finished it")
+	}
+	if !restoring && batch.LossSpan(req.Loss).Contains([]byte(account.BooksKey)) {
+		defer s.node.Books.DoubtBooks()
 	}
 	resp := &api.ChangeLossResponse{}
 	for rest := req; ; {

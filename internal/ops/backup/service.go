@@ -37,6 +37,11 @@ type Node struct {
 	FS     vfs.FS
 	Dir    string
 	Logger *slog.Logger
+	// Books gives ranges the terms of the ledger's books, of which a backup has only the record.
+	Books interface {
+		SpreadBooks(context.Context) error
+		DoubtBooks()
+	}
 	// Revoked is the cluster's revoked certificates, which a backup keeps too.
 	Revoked interface {
 		Current(context.Context) (keys []*api.RevokedKey, fresh bool)
@@ -161,6 +166,9 @@ func (s *Service) FinishRestore(ctx context.Context, req *api.FinishRestoreReque
 	if err == nil && rules.Restore.Unfinished {
 		if err := s.node.Revoked.Restore(ctx, req.Revoked); err != nil {
 			return nil, status.Errorf(status.Code(err), "the backup lists revoked certificates: %s", status.Convert(err).Message())
+		}
+		if err := s.node.Books.SpreadBooks(ctx); err != nil {
+			return nil, coded(err)
 		}
 		if err = coded(membership.FinishRestore(ctx, s.node.Do, rules.Restore)); err == nil {
 			_, err = s.rules(ctx)

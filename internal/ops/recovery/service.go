@@ -44,6 +44,8 @@ type Directory struct {
 
 // Member is the part of a node that exists while it runs under an ID.
 type Member struct {
+	// Settled follows each step that tells the directory of rebuilt ranges. It must not wait.
+	Settled func()
 	Node    ranges.NodeID
 	Store   *store.Store
 	Tracker *membership.Tracker
@@ -348,6 +350,7 @@ func (s *Service) Settle(ctx context.Context, req *api.SettleRequest) (*api.Reco
 				return err
 			}
 		}
+		defer s.Member.Settled()
 		var work errgroup.Group
 		work.SetLimit(maxCorrecting)
 		for _, desc := range req.GetRanges() {

@@ -18,6 +18,11 @@ const maxKeyBytes, maxValueBytes = 4 << 10, 1 << 20
 
 // Check returns why op is invalid, or nil. It allocates only to report an error.
 func Check(op *api.LedgerOp) error {
+	if books := op.GetWhole().GetBooks(); books != nil && string(op.Account) == BooksKey {
+		return nil
+	} else if books != nil {
+		return fmt.Errorf("a call about the books has the key group %s", BooksKey)
+	}
 	if !IsGroup(op.GetAccount()) {
 		return fmt.Errorf("%.200q is not the key group of an account, such as east/{00000042}", op.GetAccount())
 	}
@@ -44,8 +49,10 @@ func Check(op *api.LedgerOp) error {
 
 // Writes reports whether op is a call that changes an account. Any other may still record the end of a hold, or of a day.
 func Writes(op *api.LedgerOp) bool {
-	switch op.GetWhole().GetCall().(type) {
-	case *api.LedgerCall_State, *api.LedgerCall_Lookup, *api.LedgerCall_Older, *api.LedgerCall_Statement, *api.LedgerCall_Period:
+	switch call := op.GetWhole().GetCall().(type) {
+	case *api.LedgerCall_Books:
+		return call.Books.GetSet() != nil || call.Books.GetClose() != 0
+	case *api.LedgerCall_BalanceAt, *api.LedgerCall_State, *api.LedgerCall_Lookup, *api.LedgerCall_Older, *api.LedgerCall_Statement, *api.LedgerCall_Period:
 		return false
 	}
 	return op.GetBalance() == nil && op.GetEntries() == nil
@@ -70,6 +77,22 @@ func checkLegs(first []byte, t *api.TransferCall) error {
 		}
 	}
 	return nil
+}
+
+// Rebuild is the refusal of an add for which GoesRoundRules holds, once the upgrade from release 0.4 is final.
+const Rebuild = "this call of the ledger is made as in leasekeeper 0.4, which knows of no effective dates or closed periods: " +
+	"rebuild the program with the client and ledger packages of this release"
+
+// GoesRoundRules reports whether add is that by which general operations make an entry, or place a hold.
+func GoesRoundRules(add *api.Add) bool {
+	name := HeadKey
+	if add.Fields == FundsFields && add.Field == OpenHoldsField {
+		name = FundsKey
+	} else if add.Fields != HeadFields || add.Field != SeqField {
+		return false
+	}
+	stem, named := bytes.CutSuffix(add.Key, []byte(name))
+	return add.Delta > 0 && named && IsGroup(add.Key[:len(stem)+len("}")])
 }
 
 // IsGroup reports whether key is REGION/{NNNNNNNN}, with a region that is not empty and has no '}'. Among
@@ -111,8 +134,10 @@ func checkPost(group []byte, p *api.Post) error {
 		return fmt.Errorf("an ID may not start with %q", NotePrefix)
 	case p.GetUnixMilli() < 0 || p.GetUnixMilli() > MaxUnixMilli:
 		return errors.New("a post's time is in the years 1970 to 9999")
+	case p.GetEffective() < 0 || p.GetEffective() > LastDay:
+		return errors.New("a post's effective date is in the years 1970 to 9999")
 	case p.HoldMillis == 0:
-	case p.HoldMillis < 0 || p.HoldMillis > MaxHoldTime.Milliseconds() || p.Amount <= 0 || len(p.Data) > 0 || p.UnixMilli != nil:
+	case p.HoldMillis < 0 || p.HoldMillis > MaxHoldTime.Milliseconds() || p.Amount <= 0 || len(p.Data) > 0 || p.UnixMilli != nil || p.Effective != 0:
 		return fmt.Errorf("a hold has an amount above zero, no data and no time, and lasts from 1 to %d ms", MaxHoldTime.Milliseconds())
 	}
 	longest := len(IDs)

@@ -3,7 +3,6 @@ package account
 import (
 	"bytes"
 	"strconv"
-	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -18,6 +17,8 @@ type Instant struct {
 	Revision int64
 	// Writer stands for the request, and is the same in each of its attempts.
 	Writer uint64
+	// Books is the range's.
+	Books *Books
 }
 
 // WriterOf returns the writer that stands for the request with the given ID, or 0 if it has none.
@@ -239,7 +240,7 @@ func repeat(first Stored, n *newPost, answer *api.FirstAnswer) bool {
 // decide gives a post whose ID is unused its first answer. It writes nothing until no obstacle is left.
 func (b *book) decide(n *newPost, answer *api.FirstAnswer) (api.Obstacle, error) {
 	obstacle, err := b.judge(n, answer)
-	if err != nil || obstacle != api.Obstacle_OBSTACLE_NONE {
+	if err != nil || obstacle != api.Obstacle_OBSTACLE_NONE || answer.Verdict == api.Verdict_VERDICT_PERIOD_CLOSED {
 		return obstacle, err
 	}
 	var refused, today [1]int64
@@ -255,7 +256,7 @@ func (b *book) decide(n *newPost, answer *api.FirstAnswer) (api.Obstacle, error)
 	}
 
 	// An entry that has its poster's time shows nothing of when it was committed, so it needs the day's mark.
-	if day := b.at.UnixMilli / (24 * time.Hour).Milliseconds(); n.UnixMilli != nil && today[0] < day {
+	if day := b.at.UnixMilli / dayMillis; n.UnixMilli != nil && today[0] < day {
 		if err := b.markDay(day); err != nil {
 			return 0, err
 		}
@@ -288,6 +289,10 @@ func (b *book) judge(n *newPost, answer *api.FirstAnswer) (api.Obstacle, error) 
 		return api.Obstacle_OBSTACLE_NO_FUNDS, nil
 	case upkeep == nil && *b.written() >= ArchivedFrom-n.size:
 		return api.Obstacle_OBSTACLE_LARGE, nil
+	}
+
+	if obstacle := b.date(n, answer); obstacle != api.Obstacle_OBSTACLE_NONE || answer.Verdict != api.Verdict_VERDICT_POSTED {
+		return obstacle, nil
 	}
 
 	// A hold that has expired must not cause a decline, or count towards the limit.
@@ -343,16 +348,18 @@ func (b *book) writeEntry(n *newPost, answer *api.FirstAnswer) error {
 	} else if n.leg != nil {
 		width = WidthOfLeg
 	}
+	if err := b.countOn(n.day, n.Amount); err != nil {
+		return err
+	}
 	b.head[SeqField]++
 	b.head[BalanceField] += n.Amount
-	b.head[LatestField] = max(b.head[LatestField], unixMilli)
 	if b.holding {
 		b.funds[AvailableField] += n.Amount
 	}
 	answer.Seq, answer.Balance = b.head[SeqField], b.head[BalanceField]
 
 	entry := append(b.Room(len(EntryTag)+5*maxNumberBytes+int(n.leg.GetCount())+len(n.Id)+len(n.Data)), EntryTag...)
-	entry = append(appendCounters(entry, answer.Balance, b.head[LatestField]), ' ')
+	entry = append(appendCounters(entry, answer.Balance, DatedFrom+n.day), ' ')
 	entry = append(AppendPadded(entry, unixMilli, width), ' ')
 	if n.leg != nil {
 		entry = appendLegAmount(entry, n.leg)

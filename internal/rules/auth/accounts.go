@@ -21,6 +21,12 @@ func (c *Caller) MayUseAccounts(class Class, req proto.Message) error {
 	if err := c.Has(Client); err != nil || c.Rights == nil {
 		return err
 	}
+	switch req := req.(type) {
+	case *api.GetBooksRequest:
+		return nil
+	case *api.SetBooksRequest:
+		return c.mayCallBooks(&api.BooksCall{Set: req})
+	}
 	right := LedgerWrite
 	if class == ReadsLedger {
 		right = LedgerRead
@@ -48,6 +54,9 @@ func (c *Caller) mayCallLedger(op *api.LedgerOp) error {
 	if c.Rights == nil {
 		return nil
 	}
+	if books := op.GetWhole().GetBooks(); books != nil {
+		return c.mayCallBooks(books)
+	}
 	right, group := LedgerRead, op.GetAccount()
 	if account.Writes(op) {
 		right = LedgerWrite
@@ -63,6 +72,18 @@ func (c *Caller) mayCallLedger(op *api.LedgerOp) error {
 	if (op.GetPosts().GetUpkeep() != nil || op.GetLeg() != nil) && !c.Rights.hasPrefix(Write, group) {
 		// By claiming to have looked in the archive, it could have an ID paid twice. A lone leg would make money.
 		return c.lacks(Write, fmt.Sprintf("the keys of %.200q", group))
+	}
+	return nil
+}
+
+// mayCallBooks lets any caller read the books' terms. One that the settings bind must not be able to change them.
+func (c *Caller) mayCallBooks(call *api.BooksCall) error {
+	switch {
+	case c.Rights.hasPrefix(Write, nil):
+	case call.GetSet() != nil:
+		return c.lacks(Write, "every key, which it takes to change the books' settings")
+	case call.GetClose() != 0 && !c.Rights.hasPrefix(LedgerWrite, nil):
+		return c.lacks(LedgerWrite, "every account, which it takes to close a period")
 	}
 	return nil
 }

@@ -39,9 +39,9 @@ var calls = tabulate(map[string]map[Class][]string{
 	"leasekeeper.v1.KV":   {SendsRequests: {"Do", "Stream", "Locate"}},
 	"leasekeeper.v1.Feed": {UsesKeys: {"Follow", "Pull"}},
 	"leasekeeper.v1.Ledger": {
-		ReadsLedger:   {"Balance", "List", "Lookup", "Statement", "GetAccount", "ListAccounts", "Reconcile", "Feed", "TrialBalance", "TornTransfers"},
+		ReadsLedger:   {"Balance", "List", "Lookup", "Statement", "GetAccount", "ListAccounts", "Reconcile", "Feed", "TrialBalance", "TornTransfers", "GetBooks"},
 		BatchesLedger: {"Batch", "BatchStream"},
-		WritesLedger:  {"Post", "PostAll", "OpenAccount", "CloseAccount", "Transfer", "Hold", "Capture", "Void"},
+		WritesLedger:  {"Post", "PostAll", "OpenAccount", "CloseAccount", "Transfer", "Hold", "Capture", "Void", "SetBooks", "ClosePeriod"},
 	},
 	"leasekeeper.v1.Admin": {
 		Query:   {"Status", "Ranges", "Explain", "Remaining", "SafeToStop", "ListPlacement", "PlacementProgress"},

@@ -28,6 +28,7 @@ var (
 		"LedgerTransferRequest.id", "LedgerTransferRequest.data", "LedgerHoldRequest.id", "CaptureRequest.hold", "VoidRequest.hold",
 		"Post.id", "Post.data", "AccountHint.currency", "TransferCall.id", "TransferCall.data", "TransferCall.hold", "LedgerCall.void", "LedgerCall.open", "LedgerCall.lookup",
 		"LegOp.currency", "LegOp.hold", "LegOp.stopped",
+		"Posting.effective_date", "LedgerTransferRequest.effective_date", "BalanceRequest.at", "TrialBalanceRequest.at", "ClosePeriodRequest.date", "SetBooksRequest.zone",
 		// This only narrows a listing's prefix.
 		"ListAccountsRequest.after",
 		// These are checked by MayUseAccounts.

@@ -57,6 +57,8 @@ func (r Rules) Check(req *api.Request) (Shape, error) {
 		err = c.lossChange(imported)
 	} else if imported.GetPart() != nil && r != Format1 {
 		err = c.importedPart(imported)
+	} else if imported.GetBooks() != nil && r != Format1 {
+		c.shape = Shape{Key: imported.Books.Start, Writes: true}
 	} else if imported != nil {
 		err = c.imported(imported.Kvs)
 	} else if many := lonePutMany(b); many != nil && r != Format1 {
@@ -183,6 +185,9 @@ func (c *checker) op(op *api.Op, earlier []*api.Op, depth int) error {
 		scan := op.GetScan()
 		if err := checkSelection(c.rules.selection(scan)); err != nil {
 			return err
+		}
+		if c.rules.addUp(scan) != nil && (!c.shape.Spans || scan.Reverse) {
+			return errors.New("a scan that adds up accounts must be alone in its batch, and go forward")
 		}
 		return c.span(scan.Start, scan.End, scan.Reverse)
 	case op.GetDelete() != nil:

@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // maxDigits is the most that a 64-bit integer has, without its sign.
@@ -68,6 +69,9 @@ func (c *counters) appendTo(buf []byte) []byte {
 }
 
 func (e *Evaluator) add(add *api.Add, out *api.OpResult) error {
+	if e.Dated && e.Stage != Committing && account.GoesRoundRules(add) {
+		return undo(api.Code_CODE_INVALID, account.Rebuild)
+	}
 	found, err := e.data.load(add.Key)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // Evaluator runs batches, one at a time. It carries nothing from one to the next
@@ -21,6 +22,10 @@ type Evaluator struct {
 	Stage Stage
 	// Writer stands for the next batch's request, as in api.Post.
 	Writer uint64
+	// Books is the range's, as of the next batch.
+	Books *account.Books
+	// Dated means that the ledger's entries have effective dates, and so may not be made by general operations.
+	Dated bool
 
 	data    overlay
 	results results

@@ -41,7 +41,7 @@ func (e *Evaluator) ledger(op *api.LedgerOp, out *api.OpResult) (err error) {
 }
 
 func (e *Evaluator) instant() account.Instant {
-	return account.Instant{UnixMilli: min(e.UnixMilli, maxClock), Revision: e.revision, Writer: e.Writer}
+	return account.Instant{UnixMilli: min(e.UnixMilli, maxClock), Revision: e.revision, Writer: e.Writer, Books: e.Books}
 }
 
 // Lasting reports whether the keys that the last batch has left give its result to any later attempt

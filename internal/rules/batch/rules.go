@@ -48,6 +48,14 @@ func (r Rules) selection(scan *api.Scan) *api.Selection {
 	return scan.Selection
 }
 
+// addUp returns what scan adds up, or nil.
+func (r Rules) addUp(scan *api.Scan) *api.AddUp {
+	if r == Format1 {
+		return nil
+	}
+	return scan.AddUp
+}
+
 // known returns the fingerprints of what del need not return.
 func (r Rules) known(del *api.DeleteRange) []uint64 {
 	if r == Format1 {

@@ -37,6 +37,9 @@ func (e *Evaluator) clip(span keys.Span, reverse bool) (inside keys.Span, edge [
 // scan sets a resume key at a limit only on finding a key that it cannot return,
 // so within one range a resume key always means that there is more.
 func (e *Evaluator) scan(scan *api.Scan, out *api.OpResult) error {
+	if e.Rules.addUp(scan) != nil {
+		return e.addUp(scan, out)
+	}
 	if e.Rules.selection(scan) != nil {
 		return e.selectFrom(scan, out)
 	}

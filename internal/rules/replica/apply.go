@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -85,6 +86,7 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 	case Write:
 		s.Head, s.Revision, s.Size = at, c.Revision, s.Size+c.Growth
 		s.Importing, s.Lost = s.Importing && c.Import, c.Loss.Apply(s.Lost)
+		s.Books = cmp.Or(c.Books, s.Books)
 		if c.Time != 0 {
 			s.LastWrite, s.Parts = c.Time, c.Parts
 		}

@@ -4,6 +4,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 )
@@ -87,6 +88,8 @@ type Command struct {
 	Import           bool
 	// Write: the change to State.Lost, or nil.
 	Loss *LossChange
+	// Write: State.Books afterwards, or nil if that stays.
+	Books *account.Books
 	// Write: State.Parts afterwards.
 	Parts int
 	// Split: the right half's ID.

@@ -3,6 +3,7 @@ package replica
 import (
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 )
@@ -26,6 +27,9 @@ const timePrefix Kind = 24
 // redatesPrefix comes after that, with nothing, if the command Redates.
 const redatesPrefix Kind = 25
 
+// booksPrefix is next, with the Books of a Write.
+const booksPrefix Kind = 27
+
 // markPrefix is the last of these. It comes with the Mark of a stampedWrite.
 const markPrefix Kind = 26
 
@@ -46,7 +50,12 @@ func (c *Command) logged() Kind {
 }
 
 // Least returns the lowest version, of those that this program speaks, whose logs may hold c.
-func (c *Command) Least() version.Cluster { return version.Oldest }
+func (c *Command) Least() version.Cluster {
+	if c.Books != nil {
+		return version.Books.Least()
+	}
+	return version.Oldest
+}
 
 // layout lists the fields that each kind logs, in order. It both writes and reads them.
 func (c *Command) layout(logged Kind, x *codec) {
@@ -130,6 +139,9 @@ func (c *Command) Append(buf []byte) []byte {
 	if c.Redates {
 		x.to = wire.Append(x.to, redatesPrefix|format2)
 	}
+	if c.Books != nil {
+		x.to = wire.AppendBytes(wire.Append(x.to, booksPrefix|format2), c.Books.Append(nil))
+	}
 	if c.Mark != 0 {
 		x.to = wire.Append(wire.Append(x.to, markPrefix|format2), c.Mark)
 	}
@@ -158,6 +170,12 @@ func DecodeCommand(data []byte) (c Command, err error) {
 		}
 	}
 	if c.Redates = c.Kind == redatesPrefix|format2; c.Redates {
+		wire.Read(r, &c.Kind)
+	}
+	if c.Kind == booksPrefix|format2 {
+		if c.Books, err = account.DecodeBooks(r.Bytes()); err != nil {
+			r.Fail()
+		}
 		wire.Read(r, &c.Kind)
 	}
 	if c.Kind == markPrefix|format2 {

@@ -17,6 +17,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 )
@@ -64,6 +65,8 @@ type State struct {
 	// Lost has the keys that a recovery or a partial restore could not bring back. Nothing shows
 	// whether they existed, so a request that depends on one fails. They are all in Desc.Span.
 	Lost *keys.Set
+	// Books is what the range has been told of the ledger's books, or nil. Both halves of a split inherit it.
+	Books *account.Books
 	// Time is the highest timestamp of any entry so far, and LastWrite is that of the latest write.
 	// Both halves of a split inherit them, so timestamps rise along the history of each key.
 	Time, LastWrite clock.Timestamp
@@ -127,6 +130,9 @@ func (s *State) AppendProgress(buf []byte) []byte {
 	if s.Redated != 0 {
 		buf = wire.AppendBytes(wire.Append(buf, redatedPart), wire.Append(nil, s.Redated))
 	}
+	if s.Books != nil {
+		buf = s.Books.Append(wire.Append(wire.Append(buf, booksPart), s.Books.EncodedLen()))
+	}
 	if len(buf) == plain+1 && !s.Unmeasured {
 		return buf[:plain]
 	}
@@ -141,6 +147,7 @@ const (
 	lostPart    part = 3
 	timePart    part = 4
 	redatedPart part = 7
+	booksPart   part = 8
 )
 
 // decodePart takes one optional part.
@@ -152,6 +159,8 @@ func (s *State) decodePart(tag part, data []byte) (err error) {
 		r := wire.NewReader(data)
 		s.Lost = keys.ReadSet(&r)
 		err = r.Err()
+	case booksPart:
+		s.Books, err = account.DecodeBooks(data)
 	case redatedPart:
 		r := wire.NewReader(data)
 		wire.Read(&r, &s.Redated)

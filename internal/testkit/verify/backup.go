@@ -80,7 +80,8 @@ func backupEpisode(r *round, _ strike) episode {
 				return err
 			}
 			defer kv.Close()
-			return errors.Join(r.judgeRestored(traffic.Check(ctx, kv, floor)), r.checkBanks(ctx, kv, began), r.judgeRestoredTransactions(ctx, kv, began))
+			return errors.Join(r.judgeRestored(traffic.Check(ctx, kv, floor)), r.checkBanks(ctx, kv, began), r.judgeRestoredTransactions(ctx, kv, began),
+				r.judgeRestoredPeriods(ctx, kv, began))
 		},
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/testkit/checker"
 	"tallybrook.example/leasekeeper/internal/testkit/instant"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
+	"tallybrook.example/leasekeeper/internal/testkit/periods"
 	"tallybrook.example/leasekeeper/internal/testkit/workload"
 )
 
@@ -99,6 +100,7 @@ func TestEachPromiseCanBeBroken(t *testing.T) {
 			return nil
 		}},
 		{"transfers and holds", func(_ *testing.T, r *round) error { return r.judgeBank(bank.ErrBroken) }},
+		{"a closed day", func(_ *testing.T, r *round) error { return r.judgeClosed(periods.ErrBroken) }},
 		{"a feed", func(_ *testing.T, r *round) error {
 			(&consumer{run: r.run}).conclude([]*client.KeyValue{{Key: []byte("never delivered")}})
 			return nil

@@ -208,7 +208,7 @@ func (c *continuous) judgeMoment(ctx context.Context, t *ticker, moment time.Tim
 	if found.posts += v.Posts; err == nil && v.Err() != nil {
 		t.broke(&found.findings, "after a restore to a moment: %v", v.Err())
 	}
-	return errors.Join(c.checkBanks(ctx, kv, asOf), t.judgeRestoredTransactions(ctx, kv, asOf))
+	return errors.Join(c.checkBanks(ctx, kv, asOf), t.judgeRestoredTransactions(ctx, kv, asOf), t.judgeRestoredPeriods(ctx, kv, asOf))
 }
 
 // findCut judges the ticks that a restore has. It returns a time before which all that was acknowledged must be there too.

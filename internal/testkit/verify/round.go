@@ -14,6 +14,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/testkit/checker"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
 	"tallybrook.example/leasekeeper/internal/testkit/lab/drill"
+	"tallybrook.example/leasekeeper/internal/testkit/periods"
 	"tallybrook.example/leasekeeper/internal/testkit/workload"
 )
 
@@ -30,6 +31,8 @@ type round struct {
 	record Round
 	// bank is nil in a round that makes no transfers.
 	bank *bank.Bank
+	// periods is nil if the round closes no day.
+	periods *periods.Run
 	// transactions is nil if the round has none.
 	transactions *books.Books
 	// background is work that an episode leaves running until the cluster is whole.
@@ -90,7 +93,7 @@ func (r *round) play(ctx context.Context) error {
 	}
 	if failure == nil {
 		failure = r.settleBank(ctx)
-		err = errors.Join(err, r.judgeTransactions(ctx))
+		err = errors.Join(err, r.judgeTransactions(ctx), r.judgePeriods(ctx))
 	}
 	// A cluster that did not recover may still have given a wrong answer.
 	return errors.Join(failure, err, r.closeGroups(ctx, r.groups))

@@ -91,11 +91,19 @@ func (r *round) startTraffic(ctx context.Context) (t *traffic, err error) {
 		return nil, errors.Join(err, t.close())
 	}
 
+	stopPeriods, err := r.startPeriods(ctx, t.clients)
+	if err != nil {
+		t.ledger.Stop()
+		r.bank.Stop()
+		return nil, errors.Join(err, t.close())
+	}
+
 	sending, stop := context.WithCancel(ctx)
 	t.stop = stop
 	if r.bank != nil {
 		t.callers.Go(func() { <-sending.Done(); r.bank.Stop() })
 	}
+	t.callers.Go(func() { <-sending.Done(); stopPeriods() })
 	stopTransactions := r.startTransactions(ctx, t.clients)
 	t.callers.Go(func() {
 		<-sending.Done()

@@ -2,6 +2,8 @@
 package statetest
 
 import (
+	"cmp"
+
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
@@ -24,7 +26,7 @@ func Write(engine *state.Engine, st *replica.State, req *api.Request, now clock.
 		return nil, err
 	}
 	st.Revision, st.Importing = out.Command.Revision, st.Importing && out.Command.Import
-	st.Lost = out.Command.Loss.Apply(st.Lost)
+	st.Lost, st.Books = out.Command.Loss.Apply(st.Lost), cmp.Or(out.Command.Books, st.Books)
 	w := engine.NewWriter()
 	w.Store(out.Command.Data)
 	w.SaveProgress(st)

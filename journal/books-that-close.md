@@ -1,0 +1,52 @@
+# Books that close
+
+## The problem
+
+Each leg of a transfer was dated by the clock of its own holder, at its own commit. With the lab's clocks stepped to three midnights under 550 transfers a second, the accounts' closing balances missed their true total by 1,594, 400 and 1,861 cents.
+No call gave a balance at a date, days were in UTC, and imported history was dated by its import.
+
+A statement of a finished day must still never change, so statements keep the dates of commit. Each entry gains a second date.
+
+## Who chooses the date
+
+| Option | Verdict |
+|---|---|
+| The node that drives the transfer | It must know the zone and the closed day, and a Go program with the right to keys drives its own. Near midnight a retry at another node builds another transaction, and a close turns away calls that gave no date |
+| The day of the commit timestamp | It is shared already. But timestamps never go back, so clocks that were once a year ahead would misdate two years of entries |
+| **Each leg votes for a day, and all commit with the latest** | It is one more integer beside the vote's time, so whoever finishes the transaction finds the same day. A leg votes for an open day, and the latest of those is open in every account |
+
+## How a holder learns that a day is closed
+
+| Option | Verdict |
+|---|---|
+| Each node caches the books, and a close waits for every node's acknowledgement | One dead node stops every close. A node that returns must not serve until it has read the books, which ties user ranges to another range |
+| A backdated call takes a share of the books' key in its transaction, and others are bounded by timestamps | Safe, but an import of history goes through one key in one region, and the zone still needs the cache |
+| A key in each account | Nine million writes for a close, and a new account has none |
+| **A copy in each range's replicated state** | One entry for each range. A successor, a snapshot and both halves of a split have it, with no clock or lease involved. A post pays no lookup |
+
+The copy is not among the keys, so a backup has only the record, `_ledger/{books}`. A restore spreads that before it lets clients in, and so does a node after `recover` or after the record has been put back.
+A merge of two ranges must keep the later of their copies.
+
+A close stores its day, gives it to every range, and then waits for a new feed's first mark. A transfer of a closed day has had all its votes before the last of those entries, so it commits below the mark. The record then says that the day is final.
+
+`period-closed` needs no record in the account, since a closed day never opens. A leg's vote waits for any earlier copy of it, because both would write one ID. A lost leg is posted on its transfer's date even if that is closed, as the closed total had it.
+
+## Sums by day
+
+A post writes three keys, and storing them is half of its cost. A fourth for its day's sum would have cost about a sixth more, by that count.
+
+So the latest day has no sum: it is what the balance has beyond the earlier days. Only an account's first entry of a day, and a backdated entry, write two more keys.
+A post must still know the account's running day without a lookup, and the head has no spare field, since every batch names how many it has. Its `LATEST` was read only to date entries of release 0.2. It now holds 10^15 plus the day, as does an entry's.
+
+That number is above every time on purpose. A leg of 0.4 that voted before the upgrade became final raises `LATEST` to its clock, which leaves this alone, and copies it into its entry. The sums then agree with that entry too.
+
+## Programs built with 0.4
+
+Their batches would count on whichever day the account last had, closed or not. The store could date a plain post for them, but not the legs of a transfer alike, and their `Reconcile` would still refuse the entry.
+So a holder refuses the add by which a batch makes an entry or places a hold, once the upgrade is final, or as soon as its range has the books' terms. A rebuilt program that has not heard of the upgrade yet, or whose wrapper hides that, takes the refusal as the news and sends the call again as a typed one.
+
+## The checks
+
+`closemodel` searches every order of two transfers, a split, late terms and a close, with each clock on either side of midnight. It finds nothing wrong with all the rules, and a short history without each of eight.
+
+`TestTwentyMidnightsUnderTransfersKillsAndSkewEachTotalZeroForGood` steps six nodes to twenty midnights in Berlin, with half of them 250 ms ahead, and kills one at every other. `verify` closes days under the same callers, and checks them again in restored clusters.
