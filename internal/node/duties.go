@@ -79,7 +79,7 @@ func (m *member) heartbeat(ctx context.Context) {
 		if usage, err := m.cfg.FS.GetDiskUsage(m.cfg.Dir); err == nil {
 			vitals.Tight = usage.AvailBytes < 2*disk.Reserve(usage.TotalBytes)
 		}
-		vitals.Room = m.measureSpace()
+		vitals.Bytes, vitals.Room = status.Sizes.Bytes, m.measureSpace()
 		for _, peer := range status.Peers {
 			vitals.Peers = append(vitals.Peers, peer.Node)
 		}

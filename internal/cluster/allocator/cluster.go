@@ -30,6 +30,11 @@ type cluster struct {
 	// unreached has the nodes that this one has lately failed to fill, and does not hear.
 	// Their heartbeats may be timely all the same.
 	unreached unreached
+	// limits are those at which ranges split.
+	limits placement.Weight
+	// hot means that this node has been overheated for long enough to move replicas, and
+	// unweighed that some node has not said how many bytes it has.
+	hot, unweighed bool
 }
 
 // assess puts together the list of nodes, their heartbeats and what this node hears
@@ -73,7 +78,10 @@ func assess(self ranges.NodeID, view *membership.View, live membership.Liveness,
 		}
 		heartbeat, reported := live.Heartbeats[node.ID]
 		region := regions[node.Region]
-		standing := placement.Standing{Replicas: heartbeat.Replicas, Burdened: heartbeat.Tight || region.overburdens(heartbeat.Vitals)}
+		standing := placement.Standing{
+			Replicas: heartbeat.Replicas, Weight: placement.Weight{Bytes: heartbeat.Bytes, Load: int(heartbeat.Load)}, Peers: len(heartbeat.Peers),
+			Burdened: heartbeat.Tight || region.overburdens(heartbeat.Vitals),
+		}
 		if standing.Room = math.MaxInt64; heartbeat.Room != nil {
 			standing.Room = *heartbeat.Room
 		}
@@ -92,6 +100,7 @@ func assess(self ranges.NodeID, view *membership.View, live membership.Liveness,
 			c.unsettled[node.Region] = true
 		}
 		c.nodes[node.ID] = standing
+		c.unweighed = c.unweighed || standing.Condition == placement.Usable && heartbeat.Room == nil
 	}
 
 	// A node has replicas left for as long as a working one names it as a peer.
@@ -138,7 +147,9 @@ func (c *cluster) heirIn(desc *ranges.Descriptor) (heir ranges.NodeID) {
 func (c *cluster) subject(r *stats.Report) placement.Range {
 	subject := placement.Range{Desc: r.Desc, Preferred: c.view.Rules.Table.Preferred(r.Desc)}
 	if !r.Desc.System() {
-		subject.Bytes = r.Size
+		subject.Bytes, subject.Load, subject.Holder, subject.Limits = r.Size, r.Load, c.self, c.limits
+		// A lease that is away brings its load only for a while.
+		subject.ForLoad, subject.ForBytes = c.hot && r.Preferred, !c.unweighed && !r.Unmeasured
 	}
 	return subject
 }

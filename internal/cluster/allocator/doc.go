@@ -9,9 +9,8 @@
 //
 // # Limits
 //
-//   - Nodes are evened out by their number of replicas, and not by bytes, until a disk is short of
-//     room.
-//   - Load keeps new replicas away from a node, but moves none off it.
+//   - Bytes are evened out whatever the sizes of the disks, until one is short of room.
+//   - Load counts the requests that a node serves, whatever each costs, and not the writes that it follows.
 //   - A range that has lost its majority cannot be repaired until that returns, and the regions of its
 //     dead nodes are not evened out meanwhile.
 //   - Nothing moves while fewer than five nodes are neither replaced nor decommissioned.

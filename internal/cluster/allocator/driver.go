@@ -13,6 +13,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/replicas"
 	"tallybrook.example/leasekeeper/internal/store/stats"
@@ -54,6 +55,8 @@ type driver struct {
 	surveyedAt clock.Mono
 	view       *membership.View
 	requests   uint64
+	// hotSince is zero unless the node has been overheated at every survey since.
+	hotSince clock.Mono
 	// stirred brings the next survey forward.
 	stirred      bool
 	acquisitions uint64
@@ -126,7 +129,8 @@ func (d *driver) glance() {
 	// A node may have run for almost a whole period after its last heartbeat.
 	d.cluster = assess(d.cfg.Node, view, latest.Liveness, status.Peers, d.cfg.Limits.DeadAfter+membership.HeartbeatEvery)
 	d.unreached.forgive(status.Peers, now)
-	d.cluster.unreached = d.unreached
+	d.cluster.unreached, d.cluster.limits = d.unreached, placement.Weight{Bytes: d.cfg.Limits.RangeBytes, Load: d.cfg.Limits.SplitLoad}
+	d.noteLoad(status.Load, now)
 	if status.Draining || now.Sub(latest.at) > 3*readPeriod(view) {
 		for _, region := range view.Regions() {
 			d.cluster.unsettled[region] = true
@@ -139,6 +143,16 @@ func (d *driver) glance() {
 		d.flow.weigh(reports, d.cluster)
 	}
 	d.heartbeats.eager.Store(d.stirred || trouble)
+}
+
+// noteLoad lets replicas move for load once that has outlasted a burst, and leases have had time to move instead.
+func (d *driver) noteLoad(load int, now clock.Mono) {
+	if !placement.Overheated(load, d.cluster.limits) {
+		d.hotSince = 0
+		return
+	}
+	d.hotSince = cmp.Or(d.hotSince, now)
+	d.cluster.hot = now.Sub(d.hotSince) >= 2*hotFor
 }
 
 // leftJoint reports whether another holder has left this one a joint configuration.
@@ -208,7 +222,7 @@ func (d *driver) advance(ctx context.Context, l lane, r *stats.Report) bool {
 		return false
 	}
 	if !r.Desc.Joint() {
-		d.flow.expect(id, p.move)
+		d.flow.expect(r, p.move)
 	}
 	e := ended{lane: l, desc: r.Desc, step: p.step.Kind}
 	if l == arranging {

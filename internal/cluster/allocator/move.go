@@ -16,6 +16,8 @@ const (
 	unfitTimeout = 10 * time.Second
 	// learnerTimeout covers a group of several GB, behind other snapshots.
 	learnerTimeout = 30 * time.Minute
+	// loadShows is how long a new holder takes to see most of a range's load.
+	loadShows = 5 * time.Second
 )
 
 // action is what a range's membership needs next.
@@ -58,13 +60,15 @@ func planMove(r *stats.Report, c *cluster, f *flow, w waited) plan {
 		return planLearner(r, c, f, learner, w)
 	}
 
-	move, ok := next(r, c, f, c.heirIn(r.Desc))
+	move, ok := next(c.subject(r), c, f, c.heirIn(r.Desc))
 	switch {
 	case !ok:
 		return plan{move: move}
 	case move.Reason >= placement.Stretched && spareVoters(r) < placement.Replicas/2:
 		return plan{} // A range that is short of a voter is not put at more risk for tidiness.
-	case move.Reason == placement.Uneven && (c.unsettled[move.Add.Region] || !f.evens(move, c)):
+	case move.Reason == placement.Stretched && r.LeaderFor < loadShows:
+		return plan{action: postpone} // It may have just been moved for its load.
+	case move.Reason > placement.Stretched && (c.unsettled[move.Add.Region] || !f.evens(r, move, c)):
 		return plan{action: postpone}
 	case move.Add.ID == 0:
 		return plan{takeStep, ranges.Step{Kind: ranges.EnterJoint, Outgoing: move.Remove}, move}
@@ -73,11 +77,17 @@ func planMove(r *stats.Report, c *cluster, f *flow, w waited) plan {
 }
 
 // planLearner does not need to know why the learner was added, or by whom. It keeps
-// the learner if the range has a use for it now.
+// the learner if the range has a use for it now. But a move for load or bytes changes the
+// figures that called for it, so only the holder that began one goes on with it.
 func planLearner(r *stats.Report, c *cluster, f *flow, learner stats.FollowerReport, w waited) plan {
 	node := learner.Replica.Node
 	drop := plan{action: takeStep, step: ranges.Step{Kind: ranges.RemoveLearner, Node: node}}
-	move, ok := next(r, c, f, node)
+	subject := c.subject(r)
+	subject.ForLoad, subject.ForBytes = false, false
+	move, ok := next(subject, c, f, node)
+	if own := f.begun[r.Desc.ID]; own.Add.ID == node && (!ok || move.Reason >= placement.Stretched) && c.usable(node) && spareVoters(r) >= placement.Replicas/2 {
+		move, ok = own, true
+	}
 	switch {
 	case !ok || move.Add.ID != node, learner.Refused, w.unfit >= unfitTimeout, w.inAll >= learnerTimeout:
 		return drop
@@ -91,11 +101,11 @@ func planLearner(r *stats.Report, c *cluster, f *flow, learner stats.FollowerRep
 
 // next asks placement for the range's move, and has it choose the favourite node
 // wherever that would do, and an unreached one only where nothing else would.
-func next(r *stats.Report, c *cluster, f *flow, favourite ranges.NodeID) (placement.Move, bool) {
+func next(r placement.Range, c *cluster, f *flow, favourite ranges.NodeID) (placement.Move, bool) {
 	if c.topology == nil {
 		return placement.Move{}, false
 	}
-	return c.topology.Next(c.subject(r), func(id ranges.NodeID) placement.Standing {
+	return c.topology.Next(r, func(id ranges.NodeID) placement.Standing {
 		_, member := r.Desc.On(id)
 		if _, failed := c.unreached[id]; failed && !member {
 			return placement.Standing{Condition: c.nodes[id].Condition, Room: c.nodes[id].Room, Replicas: 1 << 30, Burdened: true}

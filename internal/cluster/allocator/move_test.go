@@ -1,6 +1,8 @@
 package allocator
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -149,6 +151,60 @@ func TestPlanMove(t *testing.T) {
 	}
 }
 
+func TestMovesForLoadAndBytes(t *testing.T) {
+	limits := placement.Weight{Bytes: 8 * heldBytes, Load: 1000}
+	serves := func(id ranges.NodeID, load float64) change {
+		return reports(id, func(b *membership.Heartbeat) { b.Load = load })
+	}
+	stores := func(id ranges.NodeID, bytes int64) change {
+		return reports(id, func(b *membership.Heartbeat) { b.Bytes = bytes })
+	}
+	busy := []change{serves(1, 4000), serves(4, 4000)}
+	for _, c := range []struct {
+		name    string
+		load    int
+		lasting bool
+		changes []change
+		want    string
+	}{
+		{"a busy holder", 500, true, busy, "add 7 for 1"},
+		{"in a burst", 500, false, busy, "rest"},
+		{"whose range is no part of that", 124, true, busy, "rest"},
+		{"or is most of it", 2001, true, busy, "rest"},
+		{"whose neighbour is nearly as busy", 500, true, append(busy, serves(7, 2200)), "rest"},
+		{"counts bring no busy range to a busy node", 500, false, []change{serves(1, 3000), serves(4, 3000), serves(7, 3000), has(7, 50)}, "rest"},
+		{"but an idle one", 0, false, []change{serves(1, 3000), serves(4, 3000), serves(7, 3000), has(7, 50), has(4, 110)}, "add 7 for 4"},
+		{"a heavy node", 0, false, []change{stores(5, 4*limits.Bytes+1)}, "add 8 for 5"},
+		{"a gap of four ranges", 0, false, []change{stores(5, 4*limits.Bytes)}, "rest"},
+		{"a gap of a tenth", 0, false, []change{stores(5, 1e6), stores(8, 9e5)}, "rest"},
+		{"beside a node that does not say what it has", 0, false, []change{stores(5, 1e6), reports(8, func(b *membership.Heartbeat) { b.Room = nil })}, "rest"},
+		{"counts bring no large range to a heavy node", 0, false, []change{stores(8, 1e6), has(8, 50)}, "rest"},
+	} {
+		w, r := newWorld(9), held(1, "1 4 2 5 3")
+		for id := range w.live.Heartbeats {
+			room(id, 1<<40)(w)
+		}
+		for _, change := range c.changes {
+			change(w)
+		}
+		var f flow
+		f.recount(1, nil, 0)
+		f.margin, r.Load, r.Preferred = 0, c.load, true
+		cluster := w.cluster()
+		cluster.limits, cluster.hot = limits, c.lasting
+		p := planMove(&r, cluster, &f, waited{})
+		if p.String() != c.want {
+			t.Errorf("%s: got %s, want %s", c.name, p, c.want)
+		} else if p.action == takeStep {
+			f.expect(&r, p.move)
+			r = held(1, fmt.Sprintf("1 4 2 5 3 %dL", p.step.Node))
+			if got, want := planMove(&r, cluster, &f, waited{}).String(), strings.Replace(c.want, "add", "swap", 1); got != want {
+				t.Errorf("%s: the move goes on with %s, want %s", c.name, got, want)
+			}
+		}
+	}
+}
+
 func TestALearnerThatItsNodeRefusesIsDroppedAtOnce(t *testing.T) {
 	w, r := newWorld(9), held(1, "1 4 2 5 3 7L?")
 	leaving(4)(w)
@@ -193,7 +249,7 @@ func TestHolderStopsShortOfItsPartOfAGap(t *testing.T) {
 					t.Fatalf("%v is not towards the new node", p)
 				}
 				moves++
-				f.expect(r.Desc.ID, p.move)
+				f.expect(&r, p.move)
 				f.end(r.Desc.ID, now)
 			}
 		}

@@ -41,8 +41,9 @@ type Vitals struct {
 	Full bool `json:"full,omitempty"`
 	// Tight means that its disk is not far from full.
 	Tight bool `json:"tight,omitempty"`
-	// Room is how many bytes of new replicas its disk can take. Release 0.4 does not say.
-	Room *int64 `json:"room,omitempty"`
+	// Bytes sums its replicas' keys and values, and Room is how many more its disk can take. Release 0.4 gives neither.
+	Bytes int64  `json:"bytes,omitempty"`
+	Room  *int64 `json:"room,omitempty"`
 	// Peers are the nodes that it shares ranges with.
 	Peers []ranges.NodeID `json:"peers"`
 }

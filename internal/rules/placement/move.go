@@ -20,12 +20,19 @@ const (
 	Surplus
 	// Stretched means that joins and departures have left two replicas far apart.
 	Stretched
+	// Hot means that the holder serves far more requests than a node near it, and the range is part of that.
+	Hot
+	// Heavy means that a neighbour has clearly fewer bytes, and the range is large.
+	Heavy
 	// Uneven means that a neighbour has clearly fewer replicas.
 	Uneven
 )
 
 func (r Reason) String() string {
-	return [...]string{"in place", "missing a replica", "a replica on a full disk", "replicas in the wrong regions", "replicas far apart", "nodes unevenly full"}[r]
+	return [...]string{
+		"in place", "missing a replica", "a replica on a full disk", "replicas in the wrong regions", "replicas far apart",
+		"a busy holder", "nodes uneven in bytes", "nodes uneven in replicas",
+	}[r]
 }
 
 // Move swaps one voter for another. Either may be zero.
@@ -45,6 +52,13 @@ type Range struct {
 	Preferred []string
 	// Bytes is the room that a replica needs.
 	Bytes int64
+	// Load is in requests a second, which Holder serves.
+	Load   int
+	Holder ranges.NodeID
+	// Limits are the size and load at which a range splits. With the zero value, only counts of replicas are evened out.
+	Limits Weight
+	// ForLoad and ForBytes ask for Hot and Heavy moves.
+	ForLoad, ForBytes bool
 }
 
 // Condition is what the caller of Next makes of a node.
@@ -69,6 +83,10 @@ const (
 type Standing struct {
 	Condition Condition
 	Replicas  int
+	// Weight sums its replicas' bytes, and the requests that it serves.
+	Weight
+	// Peers counts the nodes that it shares ranges with.
+	Peers int
 	// Room is how many bytes of new replicas its disk can take.
 	Room int64
 	// Burdened means that it is short of room, or has far more replicas or load than
@@ -83,7 +101,7 @@ type Standing struct {
 // it is in.
 //
 // Callers that share stale counts will all pick the same node, so they must pace
-// their Uneven moves. They should also put those off until repairs are done, which
+// their Hot, Heavy and Uneven moves. They should also put those off until repairs are done, which
 // fill an empty node anyway.
 func (t *Topology) Next(r Range, nodes func(ranges.NodeID) Standing) (Move, bool) {
 	l := t.layOut(r, nodes)
@@ -102,8 +120,15 @@ func (t *Topology) Next(r Range, nodes func(ranges.NodeID) Standing) (Move, bool
 	if move, ok := l.relieve(); ok {
 		return move, true
 	}
-	if move, ok := l.tidy(); ok {
+	if move, ok := l.cool(); ok {
 		return move, true
+	}
+	tidying, untidy := l.tidy()
+	if move, ok := l.lighten(); ok && tidying.Reason != Stretched {
+		return move, true
+	}
+	if untidy {
+		return tidying, true
 	}
 	return Move{InTheWay: l.inTheWay}, false
 }
@@ -152,7 +177,7 @@ func (l *layout) pick(region string, others []*spot) *spot {
 	if to := l.pickUnburdened(region, others); to != nil {
 		return to
 	}
-	to := l.pickAmong(region, others, func(*spot) bool { return true })
+	to := l.pickAmong(region, others, l.replicas, func(Standing) bool { return true })
 	if to == nil {
 		l.noteDisks(region)
 	}
@@ -172,13 +197,14 @@ func (l *layout) noteDisks(region string) {
 
 // pickUnburdened is pick for a move that the range can do without.
 func (l *layout) pickUnburdened(region string, others []*spot) *spot {
-	return l.pickAmong(region, others, func(s *spot) bool { return !l.nodes(s.ID).Burdened })
+	return l.pickAmong(region, others, l.replicas, func(to Standing) bool { return !to.Burdened })
 }
 
-func (l *layout) pickAmong(region string, others []*spot, suits func(*spot) bool) *spot {
-	usable := func(s *spot) bool { return l.allows(s, others) && suits(s) }
+// pickAmong returns the one that has least, among the nearest nodes that suit.
+func (l *layout) pickAmong(region string, others []*spot, has func(ranges.NodeID) int, suits func(Standing) bool) *spot {
+	usable := func(s *spot) bool { return l.allows(s, others) && suits(l.nodes(s.ID)) }
 	if candidates := l.closest(nil, region, others, usable); len(candidates) > 0 {
-		return emptiest(candidates, l.replicas, uint64(l.Desc.ID))
+		return emptiest(candidates, has, uint64(l.Desc.ID))
 	}
 	return nil
 }
@@ -329,17 +355,18 @@ func (l *layout) tidy() (best Move, found bool) {
 	var bestSlack, bestRelief int
 	for i, s := range l.members {
 		others := without(l.members, i)
-		to := l.pickUnburdened(s.Region, others)
+		to := l.pickAmong(s.Region, others, l.replicas, func(to Standing) bool { return !to.Burdened && !l.overheats(s, to) })
 		if to == nil {
 			continue
 		}
 		slack, relief := l.stretch(s, others)-l.stretch(to, others), l.replicas(s.ID)-l.replicas(to.ID)
 		move := Move{Add: to.Node, Remove: s.ID, Reason: Stretched}
-		if slack <= 0 {
-			if slack < 0 || !l.Lopsided(s.Region, l.replicas(s.ID), l.replicas(to.ID)) {
-				continue
-			}
+		switch {
+		case slack > 0 && !l.pinned(s):
+		case slack == 0 && l.Lopsided(s.Region, l.replicas(s.ID), l.replicas(to.ID)) && !l.overfills(s, to):
 			move.Reason = Uneven
+		default:
+			continue
 		}
 		if !found || cmp.Or(cmp.Compare(slack, bestSlack), cmp.Compare(relief, bestRelief)) > 0 {
 			best, found, bestSlack, bestRelief = move, true, slack, relief
