@@ -174,9 +174,12 @@ func (x *DescribeResponse) GetRevoked() []*RevokedKey {
 }
 
 type IdentifyRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A node leaves out its members if they have this digest, or if they are not wanted.
+	MembersDigest  uint64 `protobuf:"fixed64,1,opt,name=members_digest,json=membersDigest,proto3" json:"members_digest,omitempty"`
+	WithoutMembers bool   `protobuf:"varint,2,opt,name=without_members,json=withoutMembers,proto3" json:"without_members,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *IdentifyRequest) Reset() {
@@ -207,6 +210,20 @@ func (x *IdentifyRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use IdentifyRequest.ProtoReflect.Descriptor instead.
 func (*IdentifyRequest) Descriptor() ([]byte, []int) {
 	return file_leasekeeper_v1_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *IdentifyRequest) GetMembersDigest() uint64 {
+	if x != nil {
+		return x.MembersDigest
+	}
+	return 0
+}
+
+func (x *IdentifyRequest) GetWithoutMembers() bool {
+	if x != nil {
+		return x.WithoutMembers
+	}
+	return false
 }
 
 type IdentifyResponse struct {
@@ -1561,8 +1578,10 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\arevoked\x18_ \x03(\v2\x1a.leasekeeper.v1.RevokedKeyR\arevoked\x1a:\n" +
 	"\fMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x11\n" +
-	"\x0fIdentifyRequest\"\xff\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +
+	"\x0fIdentifyRequest\x12%\n" +
+	"\x0emembers_digest\x18\x01 \x01(\x06R\rmembersDigest\x12'\n" +
+	"\x0fwithout_members\x18\x02 \x01(\bR\x0ewithoutMembers\"\xff\x01\n" +
 	"\x10IdentifyResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x04R\aprocess\x12\x14\n" +

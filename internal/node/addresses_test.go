@@ -82,8 +82,10 @@ func TestACallFromAMemberThatMissedADecommissionDrawsNobodyIn(t *testing.T) {
 		Cluster: existing.GetClusterId(), Node: 1, Party: func(ranges.NodeID) health.Party { return health.Party{} },
 	})
 	defer sleeper.Close()
-	conn, err := sleeper.ConnAt(6, freed)
+	visit, err := sleeper.Visit(freed)
 	must(t, err)
+	defer visit.Close()
+	conn := visit.To(6)
 	eventually(t, func() error {
 		_, err := api.NewAdminLocalClient(conn).Pulse(t.Context(), &api.PulseRequest{})
 		if err == nil || mentions(newcomer.logged(), "msg=started") == nil {

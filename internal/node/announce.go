@@ -115,28 +115,20 @@ func lacksAddresses(view *membership.View) bool {
 	return slices.ContainsFunc(view.Nodes, func(n membership.Node) bool { return n.Addr == "" && n.Staying() })
 }
 
-// gossipWith first asks who is at addr, so that the two can then check each other as
-// members do.
 func (m *member) gossipWith(ctx context.Context, addr string) error {
 	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
 	defer cancel()
-	hello, err := m.lobby.formation.Probe(ctx, addr)
-	if err != nil {
-		return err
-	}
-	peer := ranges.NodeID(hello.Node)
-	if hello.Cluster != m.id.Cluster || peer == 0 || peer == m.id.Node {
-		return errors.New("it is not another member of this cluster")
-	}
-	conn, err := m.transport.ConnAt(peer, hello.Self.GetAddr())
-	if err != nil {
-		return err
-	}
+	return m.visit(ctx, contact{addr: addr}, func(hello *peerpb.HelloResponse, client peerpb.FormationClient) error {
+		return m.askForView(ctx, hello, client)
+	})
+}
+
+func (m *member) askForView(ctx context.Context, hello *peerpb.HelloResponse, client peerpb.FormationClient) error {
 	req := &peerpb.GossipRequest{Self: &api.NodeAddress{Id: uint32(m.id.Node), Addr: m.advertise}}
 	if view := m.tracker.View(); !lacksAddresses(view) {
 		req.Version = view.Version
 	}
-	resp, err := peerpb.NewFormationClient(conn).Gossip(ctx, req)
+	resp, err := client.Gossip(ctx, req)
 	if err != nil {
 		return m.transport.Heed(err)
 	}
@@ -145,7 +137,7 @@ func (m *member) gossipWith(ctx context.Context, addr string) error {
 		return fmt.Errorf("its view of the cluster: %w", err)
 	}
 	m.tracker.Merge(view)
-	m.book.heard(peer, hello.Self.GetAddr())
+	m.book.heard(ranges.NodeID(hello.Node), hello.Self.GetAddr())
 	for _, a := range resp.Moved {
 		m.book.note(ranges.NodeID(a.GetId()), a.GetAddr(), false)
 	}

@@ -114,8 +114,8 @@ func (m *member) allocate(ctx context.Context) {
 	allocator.Run(ctx, allocator.Config{
 		Node: m.id.Node, Limits: m.cfg.Limits, Store: allocatorsStore{m.store.Replicas, m.store}, Engine: m.engine, Sampler: &m.sampler, Blockages: &m.blockages, Places: m.store.Server.Admission().Places,
 		View: m.tracker.View, RefreshView: m.refreshView, NextRangeID: m.rangeIDs.Next, Locate: m.directory.Locate,
-		ReadLiveness: func(ctx context.Context) (membership.Liveness, error) {
-			return membership.ReadLiveness(ctx, m.router.Do)
+		ReadLiveness: func(ctx context.Context, nodes []ranges.NodeID) (membership.Liveness, error) {
+			return membership.ReadLiveness(ctx, m.router.Do, nodes)
 		},
 		Clock: m.cfg.Clock, Logger: m.log,
 	})

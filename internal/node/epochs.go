@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -17,14 +15,6 @@ import (
 
 // compareEvery is how often a node asks one other for its recovery epochs.
 const compareEvery = time.Second
-
-// contact is an address at which another history of the cluster may be found.
-type contact struct {
-	addr string
-	// node is who must be there, or zero for any member. The list of a cluster that was recovered
-	// from copies has addresses that the original may have given to other nodes.
-	node ranges.NodeID
-}
 
 // spreadEpochs brings a history that an operator has overridden into touch with the one that
 // replaced it. Either may have a majority of every range, and then never has a reason to call the other.
@@ -58,15 +48,15 @@ func (m *member) spreadEpochs(ctx context.Context) {
 // contacts lists the --join addresses and those of the nodes that no recovery has given up,
 // decommissioned or not. A working peer is left out unless there is news for it: it would call if it had any.
 func (m *member) contacts(news bool) (all []contact) {
-	skipped := []string{"", m.advertise}
+	skipped := map[string]bool{"": true, m.advertise: true}
 	for _, peer := range m.store.Monitor.Status().Peers {
 		if peer.Healthy && !news {
-			skipped = append(skipped, m.book.resolve(peer.Node))
+			skipped[m.book.resolve(peer.Node)] = true
 		}
 	}
 	add := func(c contact) {
-		if !slices.Contains(skipped, c.addr) {
-			all, skipped = append(all, c), append(skipped, c.addr)
+		if !skipped[c.addr] {
+			all, skipped[c.addr] = append(all, c), true
 		}
 	}
 	for _, addr := range m.cfg.Join {
@@ -84,28 +74,17 @@ func (m *member) contacts(news bool) (all []contact) {
 func (m *member) compareEpochs(ctx context.Context, c contact, known []ranges.EpochSpan) error {
 	ctx, cancel := context.WithTimeout(ctx, 2*gossipTimeout)
 	defer cancel()
-	hello, err := m.lobby.formation.Probe(ctx, c.addr)
-	if err != nil {
+	return m.visit(ctx, c, func(_ *peerpb.HelloResponse, client peerpb.FormationClient) error {
+		theirs, err := client.Epochs(ctx, &peerpb.KnownEpochs{Digest: digestOf(known)})
+		if err != nil {
+			return m.transport.Heed(err)
+		}
+		ours, err := m.answerEpochs(ctx, theirs)
+		if err == nil && len(ours.Spans) > 0 {
+			_, err = client.Epochs(ctx, ours)
+		}
 		return err
-	}
-	peer := ranges.NodeID(hello.Node)
-	if hello.Cluster != m.id.Cluster || peer == 0 || peer == m.id.Node || c.node != 0 && peer != c.node {
-		return errors.New("it is not the member of this cluster that was expected")
-	}
-	conn, err := m.transport.ConnAt(peer, hello.Self.GetAddr())
-	if err != nil {
-		return err
-	}
-	client := peerpb.NewFormationClient(conn)
-	theirs, err := client.Epochs(ctx, &peerpb.KnownEpochs{Digest: digestOf(known)})
-	if err != nil {
-		return m.transport.Heed(err)
-	}
-	ours, err := m.answerEpochs(ctx, theirs)
-	if err == nil && len(ours.Spans) > 0 {
-		_, err = client.Epochs(ctx, ours)
-	}
-	return err
+	})
 }
 
 // answerEpochs takes in another node's spans, and returns this one's if the two then differ.

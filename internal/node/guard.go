@@ -101,7 +101,7 @@ func (p *process) withCaller(ctx context.Context, conn *framed.Conn) context.Con
 func (m *member) newSecurity() *security.Service {
 	return security.New(security.Config{
 		Node: m.id.Node, Local: m.guarded, Nodes: func() []membership.Node { return m.tracker.View().Nodes },
-		Conn: m.transport.ControlConn, Do: m.router.Do, OnCurrent: m.marker.NoteInformed,
+		Conn: m.transport.ControlConn, Do: m.router.Do, Pace: m.pace(), OnCurrent: m.marker.NoteInformed,
 	})
 }
 

@@ -53,7 +53,7 @@ func assess(self ranges.NodeID, view *membership.View, live membership.Liveness,
 	// What this node hears is fresher than any heartbeat.
 	silentFor := func(node membership.Node, d time.Duration) bool { return !heard[node.ID] && live.Silence(node) > d }
 	willing := func(node membership.Node) bool {
-		return node.Staying() && !silentFor(node, restAfter) && !node.Draining && !live.Heartbeats[node.ID].Full
+		return node.Staying() && !live.Unread[node.ID] && !silentFor(node, restAfter) && !node.Draining && !live.Heartbeats[node.ID].Full
 	}
 	regions := map[string]*region{}
 	for _, node := range view.Nodes {
@@ -61,7 +61,7 @@ func assess(self ranges.NodeID, view *membership.View, live membership.Liveness,
 			regions[node.Region] = new(region)
 		}
 		switch r := regions[node.Region]; {
-		case !node.Staying():
+		case !node.Staying(), live.Unread[node.ID]:
 		case !silentFor(node, restAfter):
 			r.countLive(node, live)
 		case silentFor(node, deadAfter):
@@ -74,6 +74,10 @@ func assess(self ranges.NodeID, view *membership.View, live membership.Liveness,
 			c.heirs[node.ID] = heir.ID
 		}
 		if !node.Staying() {
+			continue
+		}
+		if live.Unread[node.ID] {
+			c.nodes[node.ID] = placement.Standing{Condition: placement.Resting}
 			continue
 		}
 		heartbeat, reported := live.Heartbeats[node.ID]

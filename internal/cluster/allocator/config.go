@@ -94,7 +94,7 @@ type Config struct {
 	View func() *membership.View
 	// RefreshView brings View's nodes up to date, unless that cannot be done soon, and reports whether it has.
 	RefreshView  func(context.Context) bool
-	ReadLiveness func(context.Context) (membership.Liveness, error)
+	ReadLiveness func(context.Context, []ranges.NodeID) (membership.Liveness, error)
 	NextRangeID  func(context.Context) (ranges.ID, error)
 	Locate       func(context.Context, *api.LocateRequest) (*api.LocateResponse, error)
 

@@ -13,6 +13,8 @@
 //   - Load counts the requests that a node serves, whatever each costs, and not the writes that it follows.
 //   - A range that has lost its majority cannot be repaired until that returns, and the regions of its
 //     dead nodes are not evened out meanwhile.
+//   - A holder knows only its neighbourhood, of about 17 nodes in each region. It judges a region by those, and sends no
+//     replica beyond them.
 //   - Nothing moves while fewer than five nodes are neither replaced nor decommissioned.
 //   - While the system ranges are down, no node newly counts as dead, and nodes are not evened out.
 //     Splits stop once a node has used up its block of range IDs.

@@ -85,7 +85,7 @@ func (f *fake) config() Config {
 		Places:       func(usual int) int { return usual },
 		View:         func() *membership.View { return f.view },
 		RefreshView:  func(context.Context) bool { return true },
-		ReadLiveness: func(context.Context) (membership.Liveness, error) { return f.live, nil },
+		ReadLiveness: func(context.Context, []ranges.NodeID) (membership.Liveness, error) { return f.live, nil },
 		NextRangeID: func(context.Context) (ranges.ID, error) {
 			defer f.lock()()
 			f.lastID++
@@ -226,7 +226,9 @@ func TestRepairsGoOnWithoutTheLivenessRangeAndPastAStuckRange(t *testing.T) {
 		}
 		f.refused[50] = true
 		cfg := f.config()
-		cfg.ReadLiveness = func(context.Context) (membership.Liveness, error) { return membership.Liveness{}, errors.New("down") }
+		cfg.ReadLiveness = func(context.Context, []ranges.NodeID) (membership.Liveness, error) {
+			return membership.Liveness{}, errors.New("down")
+		}
 		f.run(t, cfg)
 		time.Sleep(time.Second)
 		for id := ranges.ID(1); id <= 100; id++ {

@@ -9,18 +9,17 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
 const (
-	// Heartbeats are read this often while there is work, and less often in a large
-	// cluster, so that the liveness range serves at most 50 readers a second.
-	readEvery   = time.Second
-	readPerNode = 20 * time.Millisecond
+	// Heartbeats are read this often while there is work. In a large cluster they are read only as often as they change.
+	readEvery = time.Second
 	// idleReads is how many times less often they are read otherwise.
 	idleReads = 15
 	// clockSlack covers how far the liveness clock lags, and a heartbeat's way there.
 	clockSlack = time.Second
-	// maxCountAge is more than 1,000 nodes leave between reads.
+	// maxCountAge is far more than a node with work leaves between reads.
 	maxCountAge = time.Minute
 )
 
@@ -39,7 +38,7 @@ type reading struct {
 }
 
 func readPeriod(view *membership.View) time.Duration {
-	return max(readEvery, time.Duration(len(view.Nodes))*readPerNode)
+	return min(max(readEvery, system.Spacing(view.Size())), membership.HeartbeatEvery)
 }
 
 func (h *heartbeats) follow(ctx context.Context, cfg Config) {
@@ -53,13 +52,29 @@ func (h *heartbeats) follow(ctx context.Context, cfg Config) {
 		if last := h.latest.Load().at; last != 0 && now.Sub(last) < period {
 			return nil
 		}
-		live, err := cfg.ReadLiveness(ctx)
+		near, unread := neighbourhood(view, cfg.Node, cfg.Store.Status().Peers)
+		live, err := cfg.ReadLiveness(ctx, near)
 		if err == nil {
-			version = view.Version
+			version, live.Unread = view.Version, unread
 			h.latest.Store(&reading{live, now})
 		}
 		return err
 	})
+}
+
+// neighbourhood divides the staying nodes into those that a range held here may come to need, and the rest.
+// The first are a few dozen, however large the cluster is.
+func neighbourhood(view *membership.View, self ranges.NodeID, peers []stats.PeerStatus) (near []ranges.NodeID, far map[ranges.NodeID]bool) {
+	topology, err := view.Topology()
+	if err != nil {
+		return nil, nil // Nothing moves.
+	}
+	around := []ranges.NodeID{self}
+	for _, peer := range peers {
+		node, _ := view.Node(peer.Node)
+		around = append(around, peer.Node, node.ReplacedBy)
+	}
+	return topology.Near(around)
 }
 
 // countedAt returns a time by which the node had not yet counted its replicas.

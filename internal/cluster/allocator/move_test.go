@@ -268,3 +268,30 @@ func TestHolderStopsShortOfItsPartOfAGap(t *testing.T) {
 		t.Error("no moves on newer counts")
 	}
 }
+
+func TestAHolderReadsAndUsesOnlyItsNeighbourhood(t *testing.T) {
+	for _, nodes := range []int{9, 300, 999} {
+		w := newWorld(nodes)
+		topology, _ := w.view.Topology()
+		desc := &ranges.Descriptor{ID: 1, Replicas: topology.NewDealer().Deal([]string{"east"})}
+		for _, member := range desc.Replicas[1:] {
+			hears(member.Node, member.Node != desc.Replicas[1].Node)(w)
+		}
+		near, far := neighbourhood(w.view, 1, w.peers)
+		if len(near) > 3*17 || len(near)+len(far) != nodes || nodes == 9 && len(far) > 0 {
+			t.Errorf("of %d nodes, %d are near and %d far", nodes, len(near), len(far))
+		}
+		for id := range far {
+			delete(w.live.Heartbeats, id)
+		}
+		w.live.Unread = far
+		r := heldAs(desc, func(ranges.NodeID) bool { return true })
+		if p := planMove(&r, w.cluster(), &flow{}, waited{}); p.action != rest {
+			t.Errorf("with %d nodes and nothing wrong, the plan is %v", nodes, p)
+		}
+		dead(desc.Replicas[1].Node)(w)
+		if p := planMove(&r, w.cluster(), &flow{}, waited{}); p.move.Remove != desc.Replicas[1].Node || far[p.move.Add.ID] {
+			t.Errorf("with %d nodes, the plan for a dead one is %v", nodes, p)
+		}
+	}
+}

@@ -13,7 +13,7 @@ const (
 	loadSlack    = 1000
 )
 
-// region sums up the nodes of one region that are staying.
+// region sums up the nodes of one region that are staying, and in this node's neighbourhood.
 type region struct {
 	live, dead int
 	// upFor is the longest that a live node has been up without a break.

@@ -35,6 +35,8 @@ type Config struct {
 	Ask func(context.Context, ranges.NodeID, *api.LocateRequest) (*api.LocateResponse, error)
 	// Routes is the node's cache, which Run keeps filled.
 	Routes Routes
+	// Pace spaces the questions about the system ranges.
+	Pace   system.Pace
 	Clock  clock.Clock
 	Logger *slog.Logger
 }
@@ -62,7 +64,7 @@ func (d *Directory) Run(ctx context.Context) {
 	wg.Go(func() { d.mirror(ctx) })
 	wg.Go(func() {
 		g := gossip{cfg: d.cfg}
-		system.Repeat(ctx, d.cfg.Logger, "asking other nodes for the system ranges", gossipEvery, g.round)
+		system.Repeat(ctx, d.cfg.Logger, "asking other nodes for the system ranges", gossipEvery, g.rounds())
 	})
 	wg.Wait()
 }

@@ -9,4 +9,4 @@ var Publish = publish
 func NewPublisher(cfg Config) func(context.Context) (int, error) { return (&publisher{cfg: cfg}).round }
 
 // Gossip runs one round.
-func Gossip(ctx context.Context, cfg Config) error { return gossip{cfg}.round(ctx) }
+func Gossip(ctx context.Context, cfg Config) error { return gossip{cfg}.rounds()(ctx) }

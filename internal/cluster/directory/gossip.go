@@ -22,16 +22,23 @@ type gossip struct {
 	cfg Config
 }
 
-// round asks a replica of a system range, which knows at first hand and keeps the
+// rounds returns what to repeat. A node's own replicas are always looked at, and its peers then hear of their news.
+func (g gossip) rounds() func(context.Context) error {
+	ask := g.cfg.Pace.Limit(g.ask)
+	return func(ctx context.Context) error {
+		var own []*ranges.Descriptor
+		for desc := range g.cfg.Store.Descriptors(api.Space_SPACE_SYSTEM) {
+			own = append(own, desc)
+		}
+		g.cfg.Members.Learn(own, nil)
+		return ask(ctx)
+	}
+}
+
+// ask asks a replica of a system range, which knows at first hand and keeps the
 // number of connections small. If that one is silent, as after all have been
 // replaced, it asks any other node.
-func (g gossip) round(ctx context.Context) error {
-	var own []*ranges.Descriptor
-	for desc := range g.cfg.Store.Descriptors(api.Space_SPACE_SYSTEM) {
-		own = append(own, desc)
-	}
-	g.cfg.Members.Learn(own, nil)
-
+func (g gossip) ask(ctx context.Context) error {
 	view := g.cfg.Members.View()
 	var keepers, everyone []ranges.NodeID
 	for _, node := range view.Nodes {

@@ -7,18 +7,20 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
 )
 
 // compareEvery is how long a cache is believed on the strength of its version. Two histories
-// of a system range can reach one version by different changes.
+// of a system range can reach one version by different changes. It is longer in a large cluster, since the
+// first node to find such a difference raises the stored versions for all.
 const compareEvery = 30 * time.Second
 
 // comparison is when a cache was last compared with all that is stored. The zero value is never.
 type comparison struct{ at atomic.Pointer[time.Time] }
 
-func (c *comparison) due() bool {
+func (c *comparison) due(v *View) bool {
 	at := c.at.Load()
-	return at == nil || time.Since(*at) >= compareEvery
+	return at == nil || time.Since(*at) >= compareEvery/refreshEvery*max(refreshEvery, system.Spacing(v.Size()))
 }
 
 func (c *comparison) done() { c.at.Store(new(time.Now())) }
@@ -115,7 +117,15 @@ func (v *View) has(stored Node) bool {
 	return known == stored
 }
 
-// endsWith reports whether records, those stored from v's version on, are just v's latest.
-func (v *View) endsWith(records []Node) bool {
-	return len(records) == 1 && records[0].Version == v.Version && v.has(records[0])
+// leadsTo reports whether records, those stored from v's version on, carry on from v's latest change by ordinary
+// ones. That change is the first of them, unless a later one of the same node has replaced it. A recovery leaps.
+func (v *View) leadsTo(records []Node) bool {
+	i := slices.IndexFunc(v.Nodes, func(n Node) bool { return n.Version == v.Version })
+	if i < 0 || v.Version == 0 || len(records) == 0 || records[len(records)-1].Version >= v.Version+reseeded {
+		return false
+	}
+	if records[0].Version == v.Version {
+		return v.has(records[0])
+	}
+	return slices.ContainsFunc(records, func(n Node) bool { return n.ID == v.Nodes[i].ID && n.Directory == v.Nodes[i].Directory })
 }

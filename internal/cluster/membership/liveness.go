@@ -5,11 +5,11 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
-	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 )
@@ -29,6 +29,8 @@ const (
 	heartbeatPrefix = system.Liveness + "{beats}/node/"
 	// maxAdvance is all that an outage of any length adds to anyone's silence.
 	maxAdvance = 2 * HeartbeatEvery
+	// readAtOnce is within a batch's limit on operations.
+	readAtOnce = 512
 )
 
 // Vitals is what a node says of itself, for deciding where replicas go.
@@ -120,32 +122,42 @@ func readClock(ctx context.Context, do system.Do) (time.Duration, error) {
 	return time.Duration(binary.BigEndian.Uint64(value)), nil
 }
 
-// Liveness is every node's latest heartbeat. It is for slow decisions, such as
+// Liveness is some nodes' latest heartbeats. It is for slow decisions, such as
 // replacing a node's replicas. Leases never depend on it.
 type Liveness struct {
 	// Now is on the liveness clock.
 	Now        time.Duration
 	Heartbeats map[ranges.NodeID]Heartbeat
+	// Unread has the nodes that the reader chose to leave out. Their silence means nothing.
+	Unread map[ranges.NodeID]bool
 }
 
-// ReadLiveness reads about 200 bytes for each node, so call it seldom.
-func ReadLiveness(ctx context.Context, do system.Do) (Liveness, error) {
-	// With the clock read first, a slow scan cannot lengthen anyone's silence.
+// ReadLiveness reads the heartbeats of the given nodes, which have about 200 bytes each.
+func ReadLiveness(ctx context.Context, do system.Do, nodes []ranges.NodeID) (Liveness, error) {
+	// With the clock read first, a slow read cannot lengthen anyone's silence.
 	now, err := readClock(ctx, do)
 	if err != nil {
 		return Liveness{}, err
 	}
-	kvs, err := do.Scan(ctx, keys.Prefix([]byte(heartbeatPrefix)), 0)
-	if err != nil {
-		return Liveness{}, fmt.Errorf("reading the liveness range: %w", err)
-	}
-	l := Liveness{now, make(map[ranges.NodeID]Heartbeat, len(kvs))}
-	for _, kv := range kvs {
-		var heartbeat Heartbeat
-		if err := json.Unmarshal(kv.Value, &heartbeat); err != nil {
-			return Liveness{}, fmt.Errorf("heartbeat %q: %w", kv.Key, err)
+	l := Liveness{Now: now, Heartbeats: make(map[ranges.NodeID]Heartbeat, len(nodes))}
+	for some := range slices.Chunk(nodes, readAtOnce) {
+		b := &api.Batch{}
+		for _, node := range some {
+			b.ThenOps = append(b.ThenOps, &api.Op{Op: &api.Op_Get{Get: &api.Get{Key: heartbeatKey(node)}}})
 		}
-		l.Heartbeats[heartbeat.Node] = heartbeat
+		result, err := do.Batch(ctx, b)
+		if err != nil {
+			return Liveness{}, fmt.Errorf("reading the liveness range: %w", err)
+		}
+		for _, found := range result.Results {
+			for _, kv := range found.Kvs {
+				var heartbeat Heartbeat
+				if err := json.Unmarshal(kv.Value, &heartbeat); err != nil {
+					return Liveness{}, fmt.Errorf("heartbeat %q: %w", kv.Key, err)
+				}
+				l.Heartbeats[heartbeat.Node] = heartbeat
+			}
+		}
 	}
 	return l, nil
 }

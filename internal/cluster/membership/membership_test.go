@@ -214,7 +214,7 @@ func TestOnlySilenceAmongWorkingNodesIsDeath(t *testing.T) {
 			}
 		}
 		c.Down.Store(false)
-		liveness, err := membership.ReadLiveness(ctx, c.Do)
+		liveness, err := membership.ReadLiveness(ctx, c.Do, []ranges.NodeID{1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
 		c.ok(err)
 		var dead []ranges.NodeID
 		for _, node := range tracker.View().Nodes {

@@ -17,7 +17,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
 
-// refreshEvery costs each node two small reads while nothing changes, whatever the cluster's size.
+// refreshEvery costs a node two small reads while nothing changes, and fewer as system.Pace spaces them.
 const refreshEvery = time.Second
 
 // Tracker keeps one node's View current, and makes changes to what it shows. It
@@ -26,7 +26,7 @@ type Tracker struct {
 	do      system.Do
 	mu      sync.Mutex // orders updates of current
 	current atomic.Pointer[watched]
-	// readAt is when the list of nodes was last read, or the tracker was made.
+	// readAt is when the list of nodes was last read or had no need to be, or the tracker was made.
 	readAt atomic.Pointer[time.Time]
 	// read is closed by noteRead, once the list has been read.
 	read     chan struct{}
@@ -85,22 +85,36 @@ func (t *Tracker) update(change func(*View) *View) {
 
 // Run follows changes until ctx ends. Nodes and rules are in different ranges,
 // and are followed apart so that one's outage does not hide the other's news.
-func (t *Tracker) Run(ctx context.Context, logger *slog.Logger) {
+func (t *Tracker) Run(ctx context.Context, logger *slog.Logger, pace system.Pace) {
 	var wg sync.WaitGroup
-	wg.Go(func() { system.Repeat(ctx, logger, "following the list of nodes", refreshEvery, t.RefreshNodes) })
-	wg.Go(func() { system.Repeat(ctx, logger, "following placement policies", refreshEvery, t.RefreshRules) })
+	refreshNodes := pace.Limit(t.RefreshNodes)
+	wg.Go(func() {
+		system.Repeat(ctx, logger, "following the list of nodes", refreshEvery, func(ctx context.Context) error {
+			err := refreshNodes(ctx)
+			if err == nil {
+				t.readAt.Store(new(time.Now()))
+			}
+			return err
+		})
+	})
+	wg.Go(func() {
+		system.Repeat(ctx, logger, "following placement policies", refreshEvery, pace.Limit(t.RefreshRules))
+	})
 	wg.Wait()
 }
 
 // RefreshNodes brings the view's nodes up to date.
 func (t *Tracker) RefreshNodes(ctx context.Context) error {
 	cached, current := t.View(), false
-	if !t.nodesCompared.due() {
+	if !t.nodesCompared.due(cached) {
 		latest, err := readRecords(ctx, t.do, cached.Version)
 		if err != nil {
 			return err
 		}
-		current = cached.endsWith(latest)
+		if current = cached.leadsTo(latest); current {
+			changed := slices.DeleteFunc(latest, cached.has)
+			t.update(func(v *View) *View { return v.withNodes(changed) })
+		}
 	}
 	if !current {
 		stored, err := t.reconcile(ctx, cached)
@@ -141,7 +155,7 @@ func readRecords(ctx context.Context, do system.Do, from uint64) ([]Node, error)
 // RefreshRules brings the view's placement rules up to date.
 func (t *Tracker) RefreshRules(ctx context.Context) error {
 	cached := t.View().Rules
-	believed, compare := cached, t.rulesCompared.due()
+	believed, compare := cached, t.rulesCompared.due(t.View())
 	if compare {
 		same, err := areStored(ctx, t.do, cached)
 		if err != nil {

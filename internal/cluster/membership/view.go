@@ -107,6 +107,16 @@ func (v *View) Vacated(addr string) bool {
 		!slices.ContainsFunc(v.Nodes, func(n Node) bool { return n.Addr == addr && n.Staying() })
 }
 
+// Size counts the nodes that are staying.
+func (v *View) Size() (n int) {
+	for i := range v.Nodes {
+		if v.Nodes[i].Staying() {
+			n++
+		}
+	}
+	return n
+}
+
 // Regions returns the regions that have a staying node, sorted.
 func (v *View) Regions() []string {
 	var regions []string

@@ -57,6 +57,9 @@ const (
 	greetTimeout = 10 * time.Second
 	// minSpare lets a few peers connect at once, however few clients may.
 	minSpare = 16
+	// callsIdleAfter closes a connection for calls that has had none. One command that asks
+	// every node would otherwise leave its node connected to them all.
+	callsIdleAfter = time.Minute
 	// acceptPause waits out a shortage of file descriptors.
 	acceptPause = 50 * time.Millisecond
 )
@@ -123,7 +126,8 @@ func NewEndpoint(listener net.Listener, opts Options) (*Endpoint, error) {
 }
 
 func (e *Endpoint) newPool() *rpc.Pool {
-	return rpc.NewPeerPool(e.opts.DialNodes, e.dialer(callLane), grpc.WithTransportCredentials(e.opts.DialNodes.Vetted(e.certified.proved)))
+	return rpc.NewPeerPool(e.opts.DialNodes, e.dialer(callLane), grpc.WithTransportCredentials(e.opts.DialNodes.Vetted(e.certified.proved)),
+		grpc.WithIdleTimeout(callsIdleAfter))
 }
 
 // Close frees the port, and ends the calls that this node has made.

@@ -76,7 +76,7 @@ type Transport struct {
 func New(e *Endpoint, cfg Config) *Transport {
 	t := &Transport{
 		cfg: cfg, endpoint: e,
-		snapshots: rpc.NewPeerPool(e.opts.DialNodes, e.dialer(callLane)),
+		snapshots: rpc.NewPeerPool(e.opts.DialNodes, e.dialer(callLane), grpc.WithIdleTimeout(callsIdleAfter)),
 		outgoing:  newPacer(cfg.SnapshotBytesPerSecond, cfg.Delay), incoming: newPacer(0, cfg.Delay), urgent: newPacer(0, cfg.Delay),
 		senders: map[destination]*frameSender{},
 	}
@@ -115,12 +115,6 @@ func (t *Transport) reach(to ranges.NodeID, connect func(addr string) (*grpc.Cli
 		return introduced{}, err
 	}
 	conn, err := connect(addr)
-	return introduced{conn, t.handshake(to)}, err
-}
-
-// ConnAt is Conn for a node that has been found at addr.
-func (t *Transport) ConnAt(to ranges.NodeID, addr string) (grpc.ClientConnInterface, error) {
-	conn, err := t.endpoint.calls.Conn(addr)
 	return introduced{conn, t.handshake(to)}, err
 }
 

@@ -60,11 +60,16 @@ type coordinator struct {
 	progress *Progress
 	// members has every address that any node has listed. One cut uses it at a time.
 	members map[string]bool
+	// digest is that of the latest list.
+	digest uint64
 }
 
 func (c *coordinator) learn(members map[uint32]string) {
 	for _, addr := range members {
 		c.members[addr] = true
+	}
+	if len(members) > 0 {
+		c.digest = digestOfMembers(members)
 	}
 }
 
@@ -149,6 +154,7 @@ func (c *coordinator) identify(ctx context.Context, addrs []string, within time.
 		asking   errgroup.Group
 		mu       sync.Mutex
 		answered = map[string]*source{}
+		req      = &api.IdentifyRequest{MembersDigest: c.digest}
 	)
 	for _, addr := range addrs {
 		asking.Go(func() error {
@@ -157,7 +163,7 @@ func (c *coordinator) identify(ctx context.Context, addrs []string, within time.
 				return err
 			}
 			node := api.NewBackupClient(conn)
-			resp, err := node.Identify(ctx, &api.IdentifyRequest{})
+			resp, err := node.Identify(ctx, req)
 			if err != nil {
 				return fmt.Errorf("%s: %s", addr, status.Convert(err).Message())
 			}

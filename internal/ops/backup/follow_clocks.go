@@ -72,7 +72,7 @@ func (c *cluster) readClocks(ctx context.Context) (_ reading, answered map[proce
 	)
 	asked, answered := time.Now().UnixMilli(), map[process]bool{}
 	c.atEveryNode(func(node api.BackupClient) {
-		resp, err := node.Identify(ctx, &api.IdentifyRequest{})
+		resp, err := node.Identify(ctx, &api.IdentifyRequest{WithoutMembers: true})
 		// If this process was paused, an answer can come before the deadline is noticed.
 		if now := time.Now().UnixMilli(); err == nil && now-asked <= readingWait.Milliseconds() {
 			mu.Lock()

@@ -2,6 +2,8 @@ package backup
 
 import (
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io"
@@ -46,17 +48,38 @@ func (s *Service) session(ctx context.Context, epoch uint64) (*session, error) {
 }
 
 // Identify answers from the store's loop, so it takes as long as Hold will.
-func (s *Service) Identify(ctx context.Context, _ *api.IdentifyRequest) (*api.IdentifyResponse, error) {
+func (s *Service) Identify(ctx context.Context, req *api.IdentifyRequest) (*api.IdentifyResponse, error) {
 	if err := rpc.CheckCluster(ctx, s.node.Cluster); err != nil {
 		return nil, err
 	}
 	return wait(func(done func(*api.IdentifyResponse, error)) {
 		server := s.node.Store.Server
-		members, now := s.members(), server.Timestamps.Read(server.Now())
+		members, now := s.newMembers(req), server.Timestamps.Read(server.Now())
 		s.node.Store.Cuts.Identify(func(p cut.Process, latest cut.Epoch, err error) {
 			done(&api.IdentifyResponse{NodeId: uint32(p.Node), Process: uint64(p.Process), Epoch: uint64(latest), Members: members, Timestamp: int64(now)}, err)
 		})
 	})
+}
+
+// newMembers returns the members unless the caller has them. With every node listing every
+// node, a round's answers would come to 24 MB at 1,000 nodes, and take longer to read than it may last.
+func (s *Service) newMembers(req *api.IdentifyRequest) map[uint32]string {
+	if req.GetWithoutMembers() {
+		return nil
+	}
+	if members := s.members(); digestOfMembers(members) != req.GetMembersDigest() {
+		return members
+	}
+	return nil
+}
+
+// digestOfMembers does not depend on their order.
+func digestOfMembers(members map[uint32]string) (sum uint64) {
+	for id, addr := range members {
+		hash := sha256.Sum256(append(binary.BigEndian.AppendUint32(nil, id), addr...))
+		sum += binary.BigEndian.Uint64(hash[:])
+	}
+	return sum
 }
 
 // Hold begins a session.

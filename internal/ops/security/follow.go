@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// followEvery is how often a node reads the list. One that a revocation did not reach at once
+	// followEvery is how often a node reads the list, if its Pace allows. One that a revocation did not reach at once
 	// has it after this and, if the placement range is down, two times askWithin.
 	followEvery = time.Second
 	// hurryEvery takes its place while the node keeps callers waiting for the list.
@@ -34,11 +34,12 @@ func (s *Service) Follow(ctx context.Context) {
 	informed := &s.cfg.Local.informed
 	defer informed.Store(false)
 	defer s.cfg.Local.DiskProved.Store(false)
+	read := s.cfg.Pace.Limit(s.readRange)
 	for pause := time.Duration(0); system.Pause(ctx, pause); {
 		switch {
 		case !informed.Load():
 			informed.Store(s.catchUp(ctx))
-		case !s.readRange(ctx):
+		case read(ctx) != nil:
 			s.askPeers(ctx)
 		}
 		if pause = hurryEvery; informed.Load() {
@@ -60,7 +61,7 @@ func (s *Service) catchUp(ctx context.Context) bool {
 	reading, cancel := context.WithTimeout(ctx, askWithin)
 	defer cancel()
 	for again := true; again; again = system.Pause(reading, hurryEvery) {
-		if s.readRange(reading) {
+		if s.readRange(reading) == nil {
 			return true
 		}
 	}
@@ -79,10 +80,10 @@ func (s *Service) catchUp(ctx context.Context) bool {
 	return heard.reached()
 }
 
-func (s *Service) readRange(ctx context.Context) bool {
+func (s *Service) readRange(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, askWithin)
 	defer cancel()
-	return s.cfg.Local.Revocations.refresh(ctx, s.cfg.Do) == nil
+	return s.cfg.Local.Revocations.refresh(ctx, s.cfg.Do)
 }
 
 // askPeers exchanges lists with a few other nodes, and reports whether any of them counts.

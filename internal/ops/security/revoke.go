@@ -51,7 +51,7 @@ func (s *Service) Known() []*api.RevokedKey { return s.cfg.Local.Revocations.Kno
 
 // Current returns the revoked keys, and whether they are sure to include all that were revoked before the call.
 func (s *Service) Current(ctx context.Context) (keys []*api.RevokedKey, fresh bool) {
-	fresh = s.readRange(ctx)
+	fresh = s.readRange(ctx) == nil
 	return s.Known(), fresh
 }
 

@@ -38,6 +38,7 @@ type Config struct {
 	Nodes func() []membership.Node
 	Conn  func(ranges.NodeID) (grpc.ClientConnInterface, error)
 	Do    system.Do
+	Pace  system.Pace
 	// OnCurrent is called again and again while the node is informed, and its disk has the list.
 	OnCurrent func()
 }

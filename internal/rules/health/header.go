@@ -66,10 +66,12 @@ type Header struct {
 	Flags  Flags
 	Strain Strain
 	Work   Work
+	// Edition grows with what the sender has read of the system ranges. It is zero until an upgrade from 0.4 is final.
+	Edition uint64
 }
 
-// hasForecast is set in the encoded Strain of a header that ends with a Forecast.
-const hasForecast Strain = 0x40
+// These are set in the encoded Strain of a header that ends with a Forecast, and then an Edition.
+const hasForecast, hasEdition Strain = 0x40, 0x20
 
 // Encode appends h to buf.
 func (h *Header) Encode(buf []byte) []byte {
@@ -82,10 +84,16 @@ func (h *Header) Encode(buf []byte) []byte {
 	if h.Work.Forecast != (Forecast{}) {
 		strain |= hasForecast
 	}
+	if h.Edition != 0 {
+		strain |= hasEdition
+	}
 	buf = wire.Append(wire.Append(buf, h.Flags), strain)
 	buf = wire.Append(wire.Append(buf, h.Work.Leases), h.Work.Load)
 	if strain&hasForecast != 0 {
 		buf = appendForecast(buf, h.Work.Forecast)
+	}
+	if strain&hasEdition != 0 {
+		buf = wire.Append(buf, h.Edition)
 	}
 	return buf
 }
@@ -112,6 +120,10 @@ func (h *Header) Decode(r *wire.Reader) error {
 	if h.Strain&hasForecast != 0 {
 		h.Strain &^= hasForecast
 		h.Work.Forecast = readForecast(r)
+	}
+	if h.Edition = 0; h.Strain&hasEdition != 0 {
+		h.Strain &^= hasEdition
+		wire.Read(r, &h.Edition)
 	}
 	return r.Err()
 }

@@ -76,6 +76,31 @@ func NewTopology(nodes []Node, nearness Nearness) (*Topology, error) {
 // Regions returns the regions that have a node, sorted.
 func (t *Topology) Regions() []string { return t.regions }
 
+// Near divides the nodes into those within two windows of any of the given ones, in every region, and the rest.
+func (t *Topology) Near(around []ranges.NodeID) (near []ranges.NodeID, far map[ranges.NodeID]bool) {
+	far = make(map[ranges.NodeID]bool, len(t.spots))
+	for id := range t.spots {
+		far[id] = true
+	}
+	for _, id := range around {
+		anchor := t.spots[id]
+		if anchor == nil {
+			continue
+		}
+		for _, ring := range t.rings {
+			level := (2*anchor.rank + 1) * len(ring) / (2 * anchor.size)
+			// A node of a coarse ring shares ranges with a longer arc of a fine one, and has those as its peers.
+			for step := -2 * t.window; step <= 2*t.window; step++ {
+				if s := ring[((level+step)%len(ring)+len(ring))%len(ring)]; far[s.ID] {
+					delete(far, s.ID)
+					near = append(near, s.ID)
+				}
+			}
+		}
+	}
+	return near, far
+}
+
 // Central returns the region that the others rank nearest. The table's policies
 // stand in for round trips that were not given.
 func (t *Topology) Central(table *Table) string {

@@ -38,7 +38,7 @@ func (s *Service) PublishStatus() {
 	for _, l := range s.peers.Links {
 		remote := stats.PeerStatus{
 			Node: l.Node, Healthy: l.Condition() != health.Silent, Fit: l.Condition() == health.Fit,
-			RoundTrip: l.RoundTrip,
+			RoundTrip: l.RoundTrip, Edition: l.Latest.Edition,
 		}
 		if wall, ok := l.Wall(now); ok {
 			remote.ClockOffset = wall.Sub(s.loop.Now.Wall)

@@ -56,6 +56,8 @@ type Published struct {
 	clusterAhead atomic.Int64
 	// DiskFull means that the loop must admit each write that adds data.
 	DiskFull atomic.Bool
+	// Edition is for the headers of frames. The node sets it.
+	Edition atomic.Uint64
 }
 
 // Hooks is how the links reach the parts of the store that are built on them. All run on the loop.

@@ -89,6 +89,8 @@ type PeerStatus struct {
 	// Healthy means that its heartbeats are heard, and Fit that it may be given leases.
 	Healthy, Fit bool
 	RoundTrip    time.Duration
+	// Edition is the one in its latest frame.
+	Edition uint64
 	// ClockOffset is its wall clock less ours.
 	ClockOffset time.Duration
 }
