@@ -41,6 +41,8 @@ type Feature int
 const (
 	// unset is the zero Feature. It is allowed last, so a Feature that was never set opens nothing early.
 	unset Feature = iota
+	// MeasuredTrips lets nodes store the round trips of a region that came after init, and place replicas by them.
+	MeasuredTrips
 	// Editions lets frames say how much their sender has read of the system ranges, in place of polls.
 	Editions
 	// LedgerOps lets leaseholders evaluate the ledger's calls, and store a key's writer with it.
@@ -58,6 +60,7 @@ var features = [...]struct {
 	least Cluster
 }{
 	unset:         {"an unnamed feature", Latest},
+	MeasuredTrips: {"measured round trips", V5},
 	Editions:      {"editions in frames", V5},
 	LedgerOps:     {"the ledger's own operations", V5},
 	Books:         {"effective dates and the books' settings", V5},

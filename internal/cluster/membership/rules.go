@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -21,6 +22,7 @@ const (
 	rulesGroup      = system.Placement + "{policies}/"
 	rulesVersionKey = rulesGroup + "version"
 	nearnessKey     = rulesGroup + "nearness"
+	measuredKey     = rulesGroup + "measured"
 	restoreKey      = rulesGroup + "restore"
 	policyPrefix    = rulesGroup + "prefix/"
 )
@@ -35,6 +37,13 @@ func seedRules(r placement.Rules, seed system.Seed) error {
 		return err
 	}
 	seed([]byte(nearnessKey), nearness)
+	if len(r.Measured) > 0 {
+		measured, err := json.Marshal(r.Measured)
+		if err != nil {
+			return err
+		}
+		seed([]byte(measuredKey), measured)
+	}
 	for _, p := range r.Table.Policies() {
 		seed(policyRecord(p))
 	}
@@ -87,6 +96,10 @@ func refreshRules(ctx context.Context, do system.Do, r placement.Rules) (placeme
 			if err := json.Unmarshal(kv.Value, &next.Nearness); err != nil {
 				return r, fmt.Errorf("the placement range's round trips: %w", err)
 			}
+		} else if string(kv.Key) == measuredKey {
+			if err := json.Unmarshal(kv.Value, &next.Measured); err != nil {
+				return r, fmt.Errorf("the placement range's measured round trips: %w", err)
+			}
 		} else if string(kv.Key) == restoreKey {
 			if err := json.Unmarshal(kv.Value, &next.Restore); err != nil {
 				return r, fmt.Errorf("the placement range's record of a restore: %w", err)
@@ -118,11 +131,36 @@ func storePolicy(ctx context.Context, do system.Do, r placement.Rules, p placeme
 		} else if len(others) == len(r.Table.Policies()) {
 			return nil, fmt.Errorf("%w: %q", ErrNoPolicy, p.Prefix)
 		}
-		return &api.Batch{
-			Conditions: system.If([]byte(rulesVersionKey), api.Comparison_COMPARISON_EQUAL, strconv.AppendUint(nil, r.Version, 10)),
-			ThenOps:    []*api.Op{change, system.Put([]byte(rulesVersionKey), strconv.AppendUint(nil, r.Version+1, 10))},
-		}, nil
+		return changeRules(r, change), nil
 	})
+}
+
+// changeRules returns the batch that makes a change, if r is what is stored.
+func changeRules(r placement.Rules, change *api.Op) *api.Batch {
+	return &api.Batch{
+		Conditions: system.If([]byte(rulesVersionKey), api.Comparison_COMPARISON_EQUAL, strconv.AppendUint(nil, r.Version, 10)),
+		ThenOps:    []*api.Op{change, system.Put([]byte(rulesVersionKey), strconv.AppendUint(nil, r.Version+1, 10))},
+	}
+}
+
+// NoteRoundTrip stores a measurement, if it is the first of its regions or shows that the last one met a queue.
+// Only ever falling, and by a third and a millisecond at least, it cannot carry replicas back and forth.
+func (t *Tracker) NoteRoundTrip(ctx context.Context, trip placement.RoundTrip) error {
+	r := t.View().Rules
+	err := t.do.Swap(ctx, func() (_ *api.Batch, err error) {
+		if r, err = refreshRules(ctx, t.do, r); err != nil {
+			return nil, err
+		}
+		if known, _ := r.Measured.Between(trip.A, trip.B); trip.Time > known/3*2-time.Millisecond {
+			return nil, nil
+		}
+		measured, err := json.Marshal(r.Measured.With(trip))
+		return changeRules(r, system.Put([]byte(measuredKey), measured)), err
+	})
+	if err != nil {
+		return err
+	}
+	return t.RefreshRules(ctx)
 }
 
 // FinishRestore records that all of the backup is in the cluster.

@@ -137,7 +137,11 @@ func (v *View) Topology(dead ...ranges.NodeID) (*placement.Topology, error) {
 			nodes = append(nodes, placement.Node{ID: node.ID, Region: node.Region, Seat: node.Seat})
 		}
 	}
-	return placement.NewTopology(nodes, v.Rules.Nearness)
+	topology, err := placement.NewTopology(nodes, v.Rules.Nearness)
+	if err == nil {
+		topology.Measured = v.Rules.Measured
+	}
+	return topology, err
 }
 
 // SystemRange returns the newest system descriptor that has key, or with before

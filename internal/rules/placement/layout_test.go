@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -276,5 +277,22 @@ func TestShares(t *testing.T) {
 func TestFourNodesAreTooFew(t *testing.T) {
 	if _, err := NewTopology(newModel(t, 0, 5).nodes[:4], nil); !errors.Is(err, ErrInvalid) {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestALaterRegionCountsByItsDistanceWhereAPolicyNamesIt(t *testing.T) {
+	const ms = time.Millisecond
+	topology := newModel(t, 0, 2, 2, 2, 2).topology()
+	topology.nearness = Nearness{{"east", "central", 30 * ms}, {"east", "west", 75 * ms}, {"central", "west", 45 * ms}}
+	topology.Measured = Nearness{{"north", "east", 80 * ms}, {"north", "central", 50 * ms}, {"north", "west", 5 * ms}}
+	for policy, want := range map[string]string{
+		"west,north,central": "[{west 2} {north 2} {central 1}]",
+		"east,north,central": "[{east 2} {central 2} {north 1}]",
+		"north,east":         "[{north 2} {west 2} {east 1}]",
+		"west":               "[{west 2} {central 2} {east 1}]",
+	} {
+		if got := fmt.Sprint(topology.Shares(strings.Split(policy, ","))); got != want {
+			t.Errorf("%s: got %s, want %s", policy, got, want)
+		}
 	}
 }

@@ -29,7 +29,7 @@ var compass = map[string][]string{
 // a pair missing, a far region could pass for the nearest.
 func (n Nearness) Validate(regions []string) error {
 	for i, trip := range n {
-		switch _, repeated := n[:i].between(trip.A, trip.B); {
+		switch _, repeated := n[:i].Between(trip.A, trip.B); {
 		case trip.A == trip.B || !slices.Contains(regions, trip.A) || !slices.Contains(regions, trip.B):
 			return fmt.Errorf("%w: the round trip from %q to %q must join two of the regions %q", ErrInvalid, trip.A, trip.B, regions)
 		case trip.Time < 0:
@@ -40,7 +40,7 @@ func (n Nearness) Validate(regions []string) error {
 	}
 	for i, a := range regions {
 		for _, b := range regions[:i] {
-			if _, given := n.between(a, b); !given && len(n) > 0 {
+			if _, given := n.Between(a, b); !given && len(n) > 0 {
 				return fmt.Errorf("%w: the round trip from %q to %q is missing: give every pair, or none", ErrInvalid, b, a)
 			}
 		}
@@ -48,13 +48,39 @@ func (n Nearness) Validate(regions []string) error {
 	return nil
 }
 
-func (n Nearness) between(a, b string) (time.Duration, bool) {
+func (t RoundTrip) joins(a, b string) bool { return t.A == a && t.B == b || t.A == b && t.B == a }
+
+// Between returns the round trip of two regions, or the longest possible and false.
+func (n Nearness) Between(a, b string) (time.Duration, bool) {
 	for _, trip := range n {
-		if trip.A == a && trip.B == b || trip.A == b && trip.B == a {
+		if trip.joins(a, b) {
 			return trip.Time, true
 		}
 	}
 	return math.MaxInt64, false
+}
+
+// Names reports whether n has a round trip of the region.
+func (n Nearness) Names(region string) bool {
+	return slices.ContainsFunc(n, func(trip RoundTrip) bool { return trip.A == region || trip.B == region })
+}
+
+// With returns n with trip in place of any between the same regions.
+func (n Nearness) With(trip RoundTrip) Nearness {
+	return append(slices.DeleteFunc(slices.Clone(n), func(old RoundTrip) bool { return old.joins(trip.A, trip.B) }), trip)
+}
+
+// extended adds the measured round trips that count for a policy. A region that came after init counts by its
+// distance only where the policy names it. Otherwise its first node would be sent a replica of every range near it.
+func (n Nearness) extended(measured Nearness, preferred []string) Nearness {
+	counts := func(region string) bool { return slices.Contains(preferred, region) || n.Names(region) }
+	all := slices.Clip(n)
+	for _, trip := range measured {
+		if counts(trip.A) && counts(trip.B) {
+			all = append(all, trip)
+		}
+	}
+	return all
 }
 
 // order ranks regions for a range's replicas: its home, the region nearest to
@@ -74,8 +100,8 @@ func (n Nearness) order(preferred, regions []string) []string {
 	add(compass[home])
 	add(regions)
 	slices.SortStableFunc(order[1:], func(a, b string) int {
-		toA, _ := n.between(home, a)
-		toB, _ := n.between(home, b)
+		toA, _ := n.Between(home, a)
+		toB, _ := n.Between(home, b)
 		return cmp.Compare(toA, toB)
 	})
 	byDistance := order

@@ -12,7 +12,9 @@ type Rules struct {
 	Version  uint64
 	Table    *Table
 	Nearness Nearness
-	Restore  Restore `json:",omitzero"`
+	// Measured has the round trips of the regions that Nearness lacks, as their nodes have found them.
+	Measured Nearness `json:",omitzero"`
+	Restore  Restore  `json:",omitzero"`
 }
 
 // Restore says where a cluster's first data came from. It is kept with the rules

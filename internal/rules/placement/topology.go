@@ -30,6 +30,8 @@ type Topology struct {
 	rings    map[string][]*spot
 	spots    map[ranges.NodeID]*spot
 	nearness Nearness
+	// Measured may be set before the first use, to Rules.Measured.
+	Measured Nearness
 	// window is how many consecutive nodes of a ring one range may span.
 	window int
 }
@@ -131,7 +133,7 @@ func (t *Topology) Shares(preferred []string) []Share {
 	if !slices.ContainsFunc(preferred, func(region string) bool { return t.rings[region] != nil }) {
 		return nil
 	}
-	return t.divide(t.nearness.order(preferred, t.regions))
+	return t.divide(t.nearness.extended(t.Measured, preferred).order(preferred, t.regions))
 }
 
 func (t *Topology) divide(order []string) []Share {
