@@ -49,6 +49,7 @@ func (d *driver) survey(reports []stats.Report, now clock.Mono) (needy bool) {
 	d.surveys++
 	d.queues = [lanes][]candidate{}
 	wall, blocked := d.cfg.Store.Now(), map[ranges.ID][]ranges.NodeID{}
+	inPlace := settled{}
 	for i := range reports {
 		r := &reports[i]
 		n := d.notes[r.Desc.ID]
@@ -69,7 +70,7 @@ func (d *driver) survey(reports []stats.Report, now clock.Mono) (needy bool) {
 
 		var p plan
 		if r.Serving && !n.busy {
-			p = planMove(r, d.cluster, &d.flow, waited{})
+			p = inPlace.plan(r, d.cluster, &d.flow)
 		}
 		if len(p.move.InTheWay) > 0 {
 			blocked[r.Desc.ID] = p.move.InTheWay
