@@ -2,11 +2,14 @@ package membership_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
@@ -93,6 +96,39 @@ func TestNorDoesACopyThatHasLostItsCache(t *testing.T) {
 		c.ok(copied.RefreshNodes(t.Context()))
 		if got, want := copied.View().Nodes, c.Plan.View().WithoutAddresses().Nodes; !slices.Equal(got, want) {
 			t.Errorf("it learned %+v", got)
+		}
+	}
+}
+
+func TestAChangeIsReadWithoutTheRestOfTheList(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	records := 0
+	changer, follower := c.tracker(), membership.NewTracker(c.Plan.View(), func(ctx context.Context, req *api.Request) (*api.Response, error) {
+		resp, err := c.Do(ctx, req)
+		for _, result := range resp.GetResult().GetResults() {
+			records += len(result.Kvs)
+		}
+		return resp, err
+	})
+	c.ok(follower.RefreshNodes(ctx))
+	// The second change replaces the record that the follower has last seen.
+	for _, draining := range []bool{true, false} {
+		_, err := changer.Mark(ctx, 3, func(m *membership.Marks) { m.Draining = draining })
+		records = 0
+		c.ok(errors.Join(err, follower.RefreshNodes(ctx)))
+		if records > 2 || !bytes.Equal(follower.View().Encode(), changer.View().Encode()) {
+			t.Errorf("%d records were read, and gave %s", records, follower.View().Encode())
+		}
+	}
+}
+
+func TestAMeasuredRoundTripOnlyFallsAndOnlyByMuch(t *testing.T) {
+	c, ctx := newCluster(t), t.Context()
+	for _, step := range []struct{ measured, want time.Duration }{{60, 60}, {90, 60}, {45, 60}, {30, 30}} {
+		tracker := c.tracker()
+		c.ok(tracker.NoteRoundTrip(ctx, placement.RoundTrip{A: "metro", B: "east", Time: step.measured * time.Millisecond}))
+		if got, _ := tracker.View().Rules.Measured.Between("east", "metro"); got != step.want*time.Millisecond {
+			t.Errorf("after %d ms, the round trip is %v", step.measured, got)
 		}
 	}
 }
