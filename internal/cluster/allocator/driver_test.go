@@ -17,6 +17,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
 	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
@@ -372,7 +373,15 @@ func TestRemovedReplicasSpaceIsCompactedABoundedNumberOfTimes(t *testing.T) {
 
 // BenchmarkIdleSurvey is the allocator's own part of a survey, on one of 90 nodes.
 func BenchmarkIdleSurvey(b *testing.B) {
-	w := newWorld(90)
+	for _, nodes := range []int{30, 90, 300, 999} {
+		b.Run(fmt.Sprint(nodes), func(b *testing.B) { surveyIdly(b, newWorld(nodes)) })
+	}
+}
+
+func surveyIdly(b *testing.B, w *world) {
+	for id := range w.live.Heartbeats {
+		room(id, 1<<40)(w)
+	}
 	f := newFake(w)
 	d, dealer := newDriver(f.config()), w.cluster().topology.NewDealer()
 	var reports []stats.Report
@@ -381,13 +390,14 @@ func BenchmarkIdleSurvey(b *testing.B) {
 		desc.Replicas = dealer.Deal([]string{"east"})
 		if _, here := desc.On(1); here {
 			r := heldAs(desc, func(ranges.NodeID) bool { return true })
-			r.Serving = len(reports)%5 == 0
+			r.Serving, r.Size = len(reports)%5 == 0, DefaultRangeBytes/2
 			reports = append(reports, r)
 		}
 	}
 	b.ReportAllocs()
 	for b.Loop() {
 		d.cluster = w.cluster()
+		d.cluster.limits = placement.Weight{Bytes: DefaultRangeBytes, Load: DefaultSplitLoad}
 		if d.survey(reports, 1) {
 			b.Fatal("the node is not idle")
 		}

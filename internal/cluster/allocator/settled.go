@@ -2,6 +2,7 @@ package allocator
 
 import (
 	"math/bits"
+	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
@@ -38,7 +39,7 @@ func (s settled) plan(r *stats.Report, c *cluster, f *flow) plan {
 	for i, member := range r.Desc.Replicas {
 		k.voters[i] = member.Node
 	}
-	if s[k] {
+	if slices.Sort(k.voters[:]); s[k] {
 		return plan{}
 	}
 	p := planMove(r, c, f, waited{})

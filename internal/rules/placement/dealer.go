@@ -52,7 +52,7 @@ func (d *Dealer) Deal(preferred []string) []ranges.Replica {
 			if i == 0 && n == 0 {
 				continue
 			}
-			d.scratch = t.closest(d.scratch[:0], share.Region, members, func(*spot) bool { return true })
+			d.scratch = t.closest(d.scratch[:0], share.Region, members, wholeRing, func(*spot) bool { return true })
 			if i == 0 && n == 1 {
 				// The second at home inherits the lease when the first dies, so
 				// each lap of the ring pairs a node with another neighbour.

@@ -177,7 +177,7 @@ func (l *layout) pick(region string, others []*spot) *spot {
 	if to := l.pickUnburdened(region, others); to != nil {
 		return to
 	}
-	to := l.pickAmong(region, others, l.replicas, func(Standing) bool { return true })
+	to := l.pickAmong(region, others, wholeRing, l.replicas, func(Standing) bool { return true })
 	if to == nil {
 		l.noteDisks(region)
 	}
@@ -197,13 +197,13 @@ func (l *layout) noteDisks(region string) {
 
 // pickUnburdened is pick for a move that the range can do without.
 func (l *layout) pickUnburdened(region string, others []*spot) *spot {
-	return l.pickAmong(region, others, l.replicas, func(to Standing) bool { return !to.Burdened })
+	return l.pickAmong(region, others, wholeRing, l.replicas, func(to Standing) bool { return !to.Burdened })
 }
 
 // pickAmong returns the one that has least, among the nearest nodes that suit.
-func (l *layout) pickAmong(region string, others []*spot, has func(ranges.NodeID) int, suits func(Standing) bool) *spot {
+func (l *layout) pickAmong(region string, others []*spot, within scope, has func(ranges.NodeID) int, suits func(Standing) bool) *spot {
 	usable := func(s *spot) bool { return l.allows(s, others) && suits(l.nodes(s.ID)) }
-	if candidates := l.closest(nil, region, others, usable); len(candidates) > 0 {
+	if candidates := l.closest(nil, region, others, within, usable); len(candidates) > 0 {
 		return emptiest(candidates, has, uint64(l.Desc.ID))
 	}
 	return nil
@@ -355,7 +355,7 @@ func (l *layout) tidy() (best Move, found bool) {
 	var bestSlack, bestRelief int
 	for i, s := range l.members {
 		others := without(l.members, i)
-		to := l.pickAmong(s.Region, others, l.replicas, func(to Standing) bool { return !to.Burdened && !l.overheats(s, to) })
+		to := l.pickAmong(s.Region, others, wholeRing, l.replicas, func(to Standing) bool { return !to.Burdened && !l.overheats(s, to) })
 		if to == nil {
 			continue
 		}

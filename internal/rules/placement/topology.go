@@ -165,9 +165,14 @@ func (t *Topology) stretch(s *spot, others []*spot) (total int) {
 	return total
 }
 
+// scope is how far to look for a node.
+type scope bool
+
+const wholeRing, nearbyArc scope = true, false
+
 // closest appends to buf the usable nodes of region that stretch a range on members
-// least, in ring order. That is none only if all of those are in members.
-func (t *Topology) closest(buf []*spot, region string, members []*spot, usable func(*spot) bool) []*spot {
+// least, in ring order. On the whole ring, that is none only if all of those are in members.
+func (t *Topology) closest(buf []*spot, region string, members []*spot, within scope, usable func(*spot) bool) []*spot {
 	ring := t.rings[region]
 	first, n := 0, len(ring)
 	if len(members) > 0 {
@@ -178,7 +183,7 @@ func (t *Topology) closest(buf []*spot, region string, members []*spot, usable f
 		first = (2*anchor.rank+1)*len(ring)/(2*anchor.size) + len(ring) - n/2
 	}
 	least := 0
-	for i := 0; i < n || len(buf) == 0 && i < len(ring); i++ {
+	for i := 0; i < n || within == wholeRing && len(buf) == 0 && i < len(ring); i++ {
 		s := ring[(first+i)%len(ring)]
 		if slices.Contains(members, s) || !usable(s) {
 			continue

@@ -68,7 +68,7 @@ func (l *layout) cool() (Move, bool) {
 		return Move{}, false
 	}
 	from, load := l.members[i], func(id ranges.NodeID) int { return l.nodes(id).Load }
-	to := l.pickAmong(from.Region, without(l.members, i), load, func(to Standing) bool {
+	to := l.pickAmong(from.Region, without(l.members, i), wholeRing, load, func(to Standing) bool {
 		return !to.Burdened && to.Peers <= maxPeers && Cools(load(from.ID), to.Load, l.Load, l.Limits)
 	})
 	if to == nil {
@@ -86,7 +86,7 @@ func (l *layout) lighten() (best Move, found bool) {
 	bytes, widest := func(id ranges.NodeID) int { return int(l.nodes(id).Bytes) }, 0
 	for i, s := range l.members {
 		others := without(l.members, i)
-		to := l.pickAmong(s.Region, others, bytes, func(to Standing) bool {
+		to := l.pickAmong(s.Region, others, nearbyArc, bytes, func(to Standing) bool {
 			return !to.Burdened && Lightens(l.nodes(s.ID).Bytes, to.Bytes, l.Bytes, l.Limits)
 		})
 		if to != nil && !l.pinned(s) && l.stretch(to, others) <= l.stretch(s, others) && bytes(s.ID)-bytes(to.ID) > widest {
