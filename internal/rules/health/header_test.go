@@ -42,6 +42,8 @@ func FuzzHeader(f *testing.F) {
 	f.Add(seed.Encode(nil))
 	seed.Work.Forecast = Forecast{Capacity: 14, Bequest: 15, Inheritance: 16}
 	check(f, seed)
+	seed.Edition = 17
+	check(f, seed)
 	f.Add(seed.Encode(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var h Header
