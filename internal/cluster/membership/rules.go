@@ -90,20 +90,18 @@ func refreshRules(ctx context.Context, do system.Do, r placement.Rules) (placeme
 	}
 	var policies []placement.Policy
 	for _, kv := range kvs {
-		if prefix, ok := bytes.CutPrefix(kv.Key, []byte(policyPrefix)); ok {
-			policies = append(policies, placement.Policy{Prefix: slices.Clone(prefix), Regions: strings.Split(string(kv.Value), ",")})
-		} else if string(kv.Key) == nearnessKey {
-			if err := json.Unmarshal(kv.Value, &next.Nearness); err != nil {
-				return r, fmt.Errorf("the placement range's round trips: %w", err)
-			}
-		} else if string(kv.Key) == measuredKey {
-			if err := json.Unmarshal(kv.Value, &next.Measured); err != nil {
-				return r, fmt.Errorf("the placement range's measured round trips: %w", err)
-			}
-		} else if string(kv.Key) == restoreKey {
-			if err := json.Unmarshal(kv.Value, &next.Restore); err != nil {
-				return r, fmt.Errorf("the placement range's record of a restore: %w", err)
-			}
+		switch key := string(kv.Key); {
+		case strings.HasPrefix(key, policyPrefix):
+			policies = append(policies, placement.Policy{Prefix: []byte(key[len(policyPrefix):]), Regions: strings.Split(string(kv.Value), ",")})
+		case key == nearnessKey:
+			err = json.Unmarshal(kv.Value, &next.Nearness)
+		case key == measuredKey:
+			err = json.Unmarshal(kv.Value, &next.Measured)
+		case key == restoreKey:
+			err = json.Unmarshal(kv.Value, &next.Restore)
+		}
+		if err != nil {
+			return r, fmt.Errorf("the placement range's %q: %w", kv.Key, err)
 		}
 	}
 	if next.Table, err = placement.NewTable(policies); err != nil {
