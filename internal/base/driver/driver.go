@@ -94,6 +94,12 @@ func (d *Driver) Run(ctx context.Context, loop Loop, requests Requests) error {
 	if err != nil {
 		return fmt.Errorf("set up the polling of sockets: %w", err)
 	}
+	alarm, err := NewAlarm()
+	if err != nil {
+		poller.close()
+		return fmt.Errorf("set up the driver's alarm: %w", err)
+	}
+	d.watchdog.alarm, d.watchdog.sleep = alarm, time.NewTimer(0)
 	d.poller, d.requests, d.ended = poller, requests, make(chan error, 1)
 	d.rounds.ctx, d.rounds.loop = ctx, loop
 	d.rounds.turns, d.rounds.commits = make(chan func(), turners), make(chan func(), 1)
@@ -104,7 +110,7 @@ func (d *Driver) Run(ctx context.Context, loop Loop, requests Requests) error {
 	}
 	stopped := make(chan struct{})
 	defer close(stopped)
-	d.watchdog.warnings = make(chan struct{}, 1)
+	d.watchdog.warnings, d.watchdog.wakes = make(chan struct{}, 1), make(chan struct{}, 1)
 	d.running.Go(func() { d.heedWarnings(stopped) })
 	d.running.Go(d.watch)
 	d.running.Go(d.drive)
@@ -116,7 +122,7 @@ func (d *Driver) Run(ctx context.Context, loop Loop, requests Requests) error {
 	d.sources.close()
 	d.stopped.Store(true)
 	d.rouse()
-	poller.stopAlarm()
+	alarm.Stop()
 	return err
 }
 
@@ -125,6 +131,7 @@ func (d *Driver) Run(ctx context.Context, loop Loop, requests Requests) error {
 func (d *Driver) Close() {
 	if d.running.Wait(); d.poller != nil {
 		d.poller.close()
+		d.watchdog.alarm.Close()
 	}
 }
 

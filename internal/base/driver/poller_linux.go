@@ -13,7 +13,7 @@ import (
 
 const pollsSockets = true
 
-// poller has the driver's sockets in an epoll set of its own, and the watchdog's alarm.
+// poller has the driver's sockets in an epoll set of its own.
 //
 // The calls that each pass makes never wait, so they do not tell Go's scheduler. That would wake
 // its monitor thread, which costs more than they do.
@@ -23,9 +23,6 @@ type poller struct {
 	// While it is listening, a packet wakes a driver that waits as any goroutine does.
 	gate      watchedFile
 	listening bool
-	// alarm is a timer of the kernel's. One of Go's would wake a thread at each time that it
-	// had been set for, however often it was put off.
-	alarm watchedFile
 
 	// found has the events that have been taken from the kernel and not yet passed on.
 	found  []event
@@ -58,11 +55,10 @@ func newPoller() (*poller, error) {
 	if err != nil {
 		return nil, err
 	}
-	gate, gateErr := watch(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
-	alarm, alarmErr := watch(unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC))
-	p := &poller{sockets: sockets, gate: gate, alarm: alarm}
+	gate, err := watch(unix.EpollCreate1(unix.EPOLL_CLOEXEC))
+	p := &poller{sockets: sockets, gate: gate}
 	p.collected = func(uintptr) bool { return p.collect() }
-	if err = errors.Join(gateErr, alarmErr); err == nil {
+	if err == nil {
 		err = unix.EpollCtl(gate.fd, unix.EPOLL_CTL_ADD, sockets, new(unix.EpollEvent))
 	}
 	if err != nil {
@@ -73,8 +69,8 @@ func newPoller() (*poller, error) {
 }
 
 func (p *poller) close() {
-	// Nothing was written to any of them, so an error loses nothing.
-	_, _, _ = unix.Close(p.sockets), p.gate.Close(), p.alarm.Close()
+	// Nothing was written to either, so an error loses nothing.
+	_, _ = unix.Close(p.sockets), p.gate.Close()
 }
 
 func (p *poller) add(fd int) error {
@@ -136,25 +132,6 @@ func (p *poller) interrupt() { p.setDeadline(-1) }
 // wait returns when there is news, or at the deadline.
 func (p *poller) wait() {
 	_ = p.gate.raw.Read(p.collected) // The only error is the deadline's.
-}
-
-// setAlarm replaces the alarm's time. Zero cancels it.
-func (p *poller) setAlarm(after time.Duration) {
-	when := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(after))}
-	if _, _, errno := unix.RawSyscall6(unix.SYS_TIMERFD_SETTIME, uintptr(p.alarm.fd), 0, uintptr(unsafe.Pointer(&when)), 0, 0, 0); errno != 0 {
-		panic(os.NewSyscallError("timerfd_settime", errno)) // Only a bad argument makes it fail.
-	}
-}
-
-// awaitAlarm reports false once stopAlarm has been called.
-func (p *poller) awaitAlarm() bool {
-	var rings [8]byte
-	_, err := p.alarm.Read(rings[:])
-	return err == nil
-}
-
-func (p *poller) stopAlarm() {
-	_ = p.alarm.SetReadDeadline(time.Unix(1, 0)) // It fails only once the poller is closed.
 }
 
 // nap is a sleep of which Go's scheduler is not told. The signal with which the runtime stops a

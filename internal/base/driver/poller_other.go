@@ -10,14 +10,9 @@ import (
 const pollsSockets = false
 
 // poller has no sockets here, so it needs only Go's timers. Its methods are described in poller_linux.go.
-type poller struct {
-	deadline, alarm *time.Timer
-	stopped         chan struct{}
-}
+type poller struct{ deadline *time.Timer }
 
-func newPoller() (*poller, error) {
-	return &poller{deadline: time.NewTimer(0), alarm: time.NewTimer(0), stopped: make(chan struct{})}, nil
-}
+func newPoller() (*poller, error) { return &poller{time.NewTimer(0)}, nil }
 
 func (p *poller) close()                          { p.deadline.Stop() }
 func (p *poller) add(int) error                   { return errors.ErrUnsupported }
@@ -27,24 +22,6 @@ func (p *poller) listen(bool)                     {}
 func (p *poller) setDeadline(after time.Duration) { p.deadline.Reset(after) }
 func (p *poller) interrupt()                      { p.deadline.Reset(0) }
 func (p *poller) wait()                           { <-p.deadline.C }
-func (p *poller) stopAlarm()                      { close(p.stopped) }
-
-func (p *poller) setAlarm(after time.Duration) {
-	if after == 0 {
-		p.alarm.Stop()
-	} else {
-		p.alarm.Reset(after)
-	}
-}
-
-func (p *poller) awaitAlarm() bool {
-	select {
-	case <-p.alarm.C:
-		return true
-	case <-p.stopped:
-		return false
-	}
-}
 
 type nap struct{}
 

@@ -50,7 +50,7 @@ func (d *Driver) sleep(length time.Duration) {
 	case d.threads.spare(d.began):
 		d.nap.take(length)
 	default:
-		time.Sleep(length)
+		d.watchdog.sleepWatched(length)
 	}
 }
 

@@ -142,7 +142,7 @@ func TestAWarningRelievesTheDriverWithoutTheAlarm(t *testing.T) {
 	n, disk, reading := startNode(t), make(chan struct{}), make(chan struct{})
 	defer close(disk)
 	c := n.connect(t, Client)
-	n.poller.stopAlarm()
+	n.watchdog.alarm.Stop()
 	c.send(func() {
 		n.ExpectWait()
 		close(reading)

@@ -14,10 +14,13 @@ const passTimeout, alarmSlack = 2 * time.Millisecond, time.Millisecond
 // watchdog replaces a driver that is held up. It goes by time alone, so it needs to know
 // nothing of where a step can wait: a table's read, a lock and a write stall all look the same.
 type watchdog struct {
+	alarm *Alarm
 	// risked is not zero while the driver is inside risk. Whoever swaps it for zero decides who drives next.
 	risked atomic.Uint64
 	// rang means that the alarm has rung since it was last set.
 	rang atomic.Bool
+	// wakes ends the sleep of a driver whose own timer is held up.
+	wakes chan struct{}
 	// warnings carries the calls to ExpectWait.
 	warnings chan struct{}
 
@@ -27,6 +30,8 @@ type watchdog struct {
 	risks uint64
 	// ringsAt is zero while the alarm is not set.
 	ringsAt clock.Mono
+	// sleep times the driver's sleeps.
+	sleep *time.Timer
 }
 
 // risk runs a job that may take long, and reports whether the caller still drives. If not, it must
@@ -39,7 +44,7 @@ func (d *Driver) risk(job func()) (drives bool) {
 	w.risked.Store(mine)
 	if w.rang.Swap(false) {
 		// It may have rung before the job was published, and found nobody to relieve.
-		d.poller.setAlarm(passTimeout)
+		w.alarm.Set(passTimeout)
 	}
 	job()
 	return w.risked.CompareAndSwap(mine, 0)
@@ -49,21 +54,35 @@ func (d *Driver) risk(job func()) (drives bool) {
 func (d *Driver) setAlarm() {
 	if w := &d.watchdog; w.ringsAt < d.began.Add(passTimeout) {
 		w.ringsAt = d.began.Add(passTimeout + alarmSlack)
-		d.poller.setAlarm(passTimeout + alarmSlack)
+		w.alarm.Set(passTimeout + alarmSlack)
 	}
 }
 
 func (d *Driver) cancelAlarm() {
 	if w := &d.watchdog; w.ringsAt != 0 {
 		w.ringsAt = 0
-		d.poller.setAlarm(0)
+		w.alarm.Set(0)
+	}
+}
+
+// sleepWatched sleeps by one of Go's timers, which ends a sleep sooner than an Alarm does while all threads are busy.
+// The alarm ends it if a garbage collection holds that timer up. A ring from before only brings the next pass forward.
+func (w *watchdog) sleepWatched(length time.Duration) {
+	w.sleep.Reset(length)
+	select {
+	case <-w.sleep.C:
+	case <-w.wakes:
 	}
 }
 
 // watch runs until the driver stops.
 func (d *Driver) watch() {
-	for w := &d.watchdog; d.poller.awaitAlarm(); {
+	for w := &d.watchdog; w.alarm.Await(); {
 		w.rang.Store(true)
+		select {
+		case w.wakes <- struct{}{}:
+		default:
+		}
 		d.relieve()
 	}
 }
