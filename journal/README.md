@@ -201,5 +201,6 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [time-table-0.5](time-table-0.5.md) | The same with short timeouts: false takeovers, a slower loss of a region, and a quicker return |
 | [peers](peers.md) | 0.4's cost and failover beside TigerBeetle's and PostgreSQL's |
 | [region-loss-with-short-timeouts](region-loss-with-short-timeouts.md) | Four builds through a region's loss on the same thirty machines, and the rule for a deaf node |
+| [slow-machines](slow-machines.md) | One signal for slow nodes, the timers behind false takeovers, and a region's loss beside a slow survivor |
 | [second-limits](second-limits.md) | Limits that a marked test must still keep, and tests that were made strict again |
 | [third-release-figures](third-release-figures.md) | Every run of the main job on nine nodes, in 0.2 and 0.3 |

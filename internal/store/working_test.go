@@ -19,7 +19,7 @@ func TestALateLoopIsNeitherAStallNorASlowDisk(t *testing.T) {
 		t.Error("a node whose loop is three ticks late sends its clients away")
 	}
 	c.advance(step)
-	if holder.Peers.Self.Disk.Slow(c.now.Mono) {
+	if holder.Peers.Self.Disk.Pace() > 0 {
 		t.Error("it takes its disk for slow")
 	}
 }

@@ -1,5 +1,7 @@
 # Three kinds of unfit holder keep their leases, or get them back (open)
 
+The first has since been [fixed](../slow-machines.md).
+
 **Found by** a model that read what [two](../bad-nodes.md#not-covered) [designs](../judged-by-work.md#not-covered) left uncovered, and tried each case in the simulation or a unit test. None was run on real processes, and no fix was attempted.
 
 | Mark | How it shows | Cause | What fails its test outright |

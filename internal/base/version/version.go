@@ -53,6 +53,8 @@ const (
 	ShortTimeouts
 	// WholeGroups lets the surviving keys of a partly lost key group be taken out.
 	WholeGroups
+	// Tails lets nodes tell each other how promptly they work.
+	Tails
 )
 
 var features = [...]struct {
@@ -66,6 +68,7 @@ var features = [...]struct {
 	Books:         {"effective dates and the books' settings", V5},
 	ShortTimeouts: {"short timeouts", V5},
 	WholeGroups:   {"saving the survivors of a key group", V5},
+	Tails:         {"nodes' reports of their tails", V5},
 }
 
 func (f Feature) String() string { return features[f].name }

@@ -176,7 +176,7 @@ func ailments(node ranges.NodeID, now stats.Status) (found []*api.RangeGroup) {
 	add(now.Unexamined, "has yet to save the writes that only its set-aside/ may have: keep those files, and see its log if this lasts")
 	add(now.AmongCopies, "waits: %s", now.NotReady)
 	add(now.ClockAstray, "has a clock that disagrees with most of its peers', and is %v from the cluster's time", now.ClockOffset.Round(time.Millisecond))
-	add(now.Degraded, "is slower than the rest of its region, and gives its leases away: check its CPU, disk and network")
+	add(now.Degraded && !now.DiskSlow, "is slower than the rest of its region, and gives its leases away: check its CPU, disk and network")
 	add(now.Clogged, "has a clogged link, and gives its leases away: check its network's bandwidth and MTU")
 	add(now.WriteFailure != nil, "cannot write its tables, and keeps trying: %v", now.WriteFailure)
 	add(now.DiskSlow, "has a slow disk, and gives its leases away")

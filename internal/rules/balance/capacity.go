@@ -41,8 +41,8 @@ type Usage struct {
 type Gauge struct {
 	// These are averages. busy is the share that its work took of the cores that it could have had for that.
 	served, followed, busy float64
-	// deprived means that in the last interval it was busy, and was denied much of its CPU.
-	deprived bool
+	// pressed means that in the last interval it was busy, and deprived that it was denied much of its CPU.
+	pressed, deprived bool
 	// capped means that it then used most of a quota by itself, so that no other process had time to give up.
 	capped bool
 }
@@ -54,17 +54,17 @@ func (g *Gauge) Add(u Usage, elapsed time.Duration) {
 	}
 	working := max(u.Used-overhead, u.Used/2)
 	busy := working / (working + u.Spare)
-	deprived := busy > keeper.Busy && u.Used+u.Spare < leastGranted*u.Cores
+	pressed, deprived := busy > keeper.Busy, u.Used+u.Spare < leastGranted*u.Cores
 	capped := u.Quota > 0 && u.Used > leastGranted*u.Quota
 	if g.busy == 0 {
-		*g = Gauge{u.Served, u.Followed, busy, deprived, capped}
+		*g = Gauge{u.Served, u.Followed, busy, pressed, deprived, capped}
 		return
 	}
 	memory := shortMemory
 	if work := g.served + g.followed; math.Abs(u.Served+u.Followed-work) < steady*work {
 		memory = longMemory
 	}
-	*g = Gauge{smooth(g.served, u.Served, elapsed, memory), smooth(g.followed, u.Followed, elapsed, memory), smooth(g.busy, busy, elapsed, memory), deprived, capped}
+	*g = Gauge{smooth(g.served, u.Served, elapsed, memory), smooth(g.followed, u.Followed, elapsed, memory), smooth(g.busy, busy, elapsed, memory), pressed, deprived, capped}
 }
 
 // Capacity returns the load at which the node would have no CPU to spare, or zero if that is not known.

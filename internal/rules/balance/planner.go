@@ -7,6 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
 )
 
 const (
@@ -29,13 +30,12 @@ type Planner struct {
 	// peers are those of the last Survey.
 	peers []*Peer
 	// dueAt is when the next plan is.
-	dueAt    clock.Mono
-	overload overload
+	dueAt clock.Mono
 }
 
 // Peer is what a Planner keeps about a node with which its own shares ranges.
 type Peer struct {
-	// The caller brings these four up to date before each Survey. Away means that it is not healthy.
+	// The caller brings these four up to date before each Survey. Away means that it is slow, or not healthy.
 	Node     ranges.NodeID
 	Region   string
 	Away     bool
@@ -77,9 +77,6 @@ func (p *Planner) Own() health.Work {
 func (p *Planner) ReportTo(peer *Peer) health.Work {
 	work := p.Own()
 	work.Bequest, work.Inheritance = peer.bequest, peer.inheritance
-	if p.Overloaded() {
-		work.Capacity = max(work.Load, 1) // So that it is nobody's heir.
-	}
 	return work
 }
 
@@ -120,6 +117,21 @@ func (p *Planner) Survey(peers []*Peer, now clock.Mono) {
 			}
 		}
 	}
+}
+
+// Saturated reports whether the node is short of CPU in a way that its leases would take with them. Either its own work
+// has filled its cores, or most of its peers have no room either, as in a flood or on a machine that they share.
+func (p *Planner) Saturated() bool {
+	present, roomy := 0, 0
+	for _, peer := range p.peers {
+		if peer.Away {
+			continue
+		}
+		if present++; !peer.Reported.Starved() && peer.Reported.Utilization(0) <= keeper.Busy {
+			roomy++
+		}
+	}
+	return p.pressed && (!p.deprived || 2*roomy <= present)
 }
 
 type tally struct{ leases, nodes int }

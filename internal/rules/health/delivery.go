@@ -6,9 +6,12 @@ import (
 )
 
 // A peer is clogged once work has been overdue for more than cloggedShare of the time, averaged
-// over about lateMemory. It stays so until that is under clearShare, since a connection that is
+// over about overdueMemory. It stays so until that is under clearShare, since a connection that is
 // dialled again works for a moment.
-const cloggedShare, clearShare = 0.5, 0.2
+const (
+	cloggedShare, clearShare = 0.5, 0.2
+	overdueMemory            = 2 * time.Second
+)
 
 // Delivery judges whether work gets to a peer and back.
 //
@@ -30,18 +33,22 @@ type Transit struct {
 	// Busy means that either node has lately had more work than CPU or disk. That fills queues
 	// on a sound link, and moving leases would add to the work.
 	Busy bool
+	// Lossy means that the link keeps losing packets, so that some of the work on it is always overdue.
+	Lossy bool
 }
 
 // Sample must be called once in each tick.
 func (d *Delivery) Sample(t Transit) {
 	var overdue float64
-	if t.Wait > UsableTrip && t.Alive {
+	if t.Lossy {
+		overdue = 1
+	} else if t.Wait > UsableTrip && t.Alive {
 		if t.Busy {
 			return // The wait is no evidence either way.
 		}
 		overdue = 1
 	}
-	d.overdue += (overdue - d.overdue) * Tick.Seconds() / lateMemory.Seconds()
+	d.overdue += (overdue - d.overdue) * Tick.Seconds() / overdueMemory.Seconds()
 	d.clogged = d.overdue > cloggedShare || d.clogged && d.overdue > clearShare
 }
 

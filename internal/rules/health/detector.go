@@ -53,8 +53,6 @@ type Detector struct {
 	falseAlarmAt clock.Mono
 	// outlastedAt is when a gap last outlasted each of shortSteps, whether or not the peer was busy.
 	outlastedAt [len(shortSteps)]clock.Mono
-	// overdue is the recent share of the time for which a heartbeat has been overdue.
-	overdue float64
 }
 
 // Hear takes a heartbeat that arrives at now, and shows the peer to have been working at the
@@ -83,7 +81,6 @@ func (d *Detector) noteGap(gap time.Duration, end clock.Mono) {
 	}
 	late := max(gap-QuickInterval-usualJitter, 0)
 	d.allowance = max(d.allowance-gap/forgetting, min(late*3/2, Silence-UsualTimeout))
-	d.overdue += (late.Seconds() - d.overdue*gap.Seconds()) / lateMemory.Seconds()
 }
 
 // Timeout returns how long the peer may now go without a heartbeat.
@@ -117,9 +114,6 @@ func (d *Detector) least() time.Duration {
 func (d *Detector) step(i int) time.Duration {
 	return min(max(shortSteps[i], Turnaround(d.Trip)), UsualTimeout)
 }
-
-// Late reports whether the peer's heartbeats have lately been overdue for much of the time.
-func (d *Detector) Late() bool { return d.overdue > lateShare }
 
 // Left returns how long it is until the peer has timed out, which is negative afterwards.
 func (d *Detector) Left(now clock.Mono) time.Duration { return d.Timeout() - since(d.heard, now) }

@@ -115,39 +115,6 @@ func TestQuietReachesSilenceAtTheTimeout(t *testing.T) {
 	}
 }
 
-func TestOnlyAPeerThatIsOftenOverdueIsLate(t *testing.T) {
-	throttled, hiccuping := newBeating(), newBeating()
-	throttled.every(200*ms, 3*time.Second)
-	for range 20 {
-		if hiccuping.every(500*ms, 500*ms); hiccuping.Late() {
-			t.Fatal("a hiccup every 1.5 s makes a peer late")
-		}
-		hiccuping.every(QuickInterval, time.Second)
-	}
-	if !throttled.Late() {
-		t.Error("a peer that runs once in 200 ms is not late")
-	}
-}
-
-func TestOutlier(t *testing.T) {
-	late, timely, elsewhere := Lateness{"east", true}, Lateness{"east", false}, Lateness{"west", false}
-	for _, c := range []struct {
-		name  string
-		peers []Lateness
-		want  bool
-	}{
-		{"one of three", []Lateness{late, timely, timely}, true},
-		{"one of two", []Lateness{late, timely}, true},
-		{"two of three", []Lateness{late, late, timely, elsewhere, elsewhere}, false},
-		{"alone in its region", []Lateness{late, elsewhere}, false},
-		{"timely", []Lateness{timely, timely}, false},
-	} {
-		if got := Outlier(c.peers[0], c.peers); got != c.want {
-			t.Errorf("%s: got %t", c.name, got)
-		}
-	}
-}
-
 func TestDegradedNodeWaitsLongerEachTime(t *testing.T) {
 	var d Degradation
 	now, holding := start, true
@@ -158,17 +125,14 @@ func TestDegradedNodeWaitsLongerEachTime(t *testing.T) {
 		}
 		return d.Degraded(now)
 	}
-	if judge(true, degradedAfter-Tick) || judge(false, Tick) {
-		t.Error("a short accusation degrades it")
-	}
 	for _, wait := range []time.Duration{minDegraded, 2 * minDegraded, maxDegraded} {
-		if !judge(true, degradedAfter+Tick) || !judge(false, wait-Tick) || judge(false, Tick) {
+		if !judge(true, Tick) || !judge(false, wait-Tick) || judge(false, Tick) {
 			t.Errorf("it is not degraded for exactly %v", wait)
 		}
 	}
 	d, holding = Degradation{}, false
 	for spell := range 3 {
-		if !judge(true, degradedAfter+Tick) || !judge(false, minDegraded-Tick) || judge(false, Tick) {
+		if !judge(true, Tick) || !judge(false, minDegraded-Tick) || judge(false, Tick) {
 			t.Errorf("with no leases, spell %d does not cost exactly %v", spell, minDegraded)
 		}
 	}
@@ -260,7 +224,7 @@ func TestANodeThatHasOftenRelapsedTakesLeasesInTimeForThemToBeHome(t *testing.T)
 	var d Degradation
 	now := start
 	for relapse := range 10 {
-		d.JudgeAtOnce(true, true, now)
+		d.Judge(true, true, now)
 		healthy := now
 		for d.Degraded(now) {
 			now = now.Add(Tick)

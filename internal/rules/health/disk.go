@@ -9,13 +9,8 @@ import (
 const (
 	// A disk is slow while its syncs take longer than slowSync.
 	slowSync = 100 * time.Millisecond
-	// It counts as ailing once they all have for ailingAfter, which no hiccup
-	// lasts, and as well again after wellAfter without a slow one.
-	ailingAfter = 10 * time.Second
-	wellAfter   = 2 * time.Second
-	// Syncs of over cripplingSync cannot keep a system range's lease, so a disk that has been slow
-	// for wellAfter and has come to that is ailing at once.
-	cripplingSync = 500 * time.Millisecond
+	// It counts as well again after wellAfter without a slow one.
+	wellAfter = 2 * time.Second
 	// maxPace bounds how much later a slow disk is found to have stopped than a quick one.
 	maxPace = 2 * time.Second
 	// bulkSync is several times the bytes that a ledger's peak brings to one sync. From there on,
@@ -35,17 +30,14 @@ type Disk struct {
 	latest time.Duration
 	// usual is how long the last sync took that was not slow.
 	usual time.Duration
+	// syncs times the syncs alone, without the waits for the loop on either side.
+	syncs Probe
 	// bulkAt is when the last sync of bulkSync or more began.
 	bulkAt clock.Mono
 	// applyingSince and readingSince are zero unless work is pending, and then
 	// say how long it has been since any finished.
 	applyingSince, readingSince clock.Mono
 	readsFinished               uint64
-
-	// slowSince is when the present run of slow syncs began, and slowAt when the
-	// latest ended.
-	slowSince, slowAt clock.Mono
-	ailing            bool
 }
 
 // Syncing records that a sync of so many bytes begins, and returns how long it may take before
@@ -63,21 +55,16 @@ func (d *Disk) Syncing(bytes int, now clock.Mono) time.Duration {
 // Synced records a finished sync of the log.
 func (d *Disk) Synced(started, now clock.Mono) {
 	d.syncedAt, d.workedAt = now, now
+	d.syncs.Add(started, now, 0)
 	took := now.Sub(started)
 	if took >= d.pace || since(d.pacedAt, now) >= wellAfter {
 		d.pace, d.pacedAt = min(took, maxPace), now
 	}
 	if took < slowSync {
 		d.latest, d.usual = 0, took
-		d.slowSince, d.ailing = 0, d.ailing && d.Slow(now)
-		return
+	} else {
+		d.latest = min(took, maxPace)
 	}
-	d.slowAt, d.latest = now, min(took, maxPace)
-	crippled := took > cripplingSync && d.slowSince != 0 && now.Sub(d.slowSince) >= wellAfter
-	if d.slowSince == 0 {
-		d.slowSince = started
-	}
-	d.ailing = d.ailing || crippled || now.Sub(d.slowSince) >= ailingAfter
 }
 
 // Pace returns how long a sync may be expected to take if the disk is slow, and otherwise zero.
@@ -91,6 +78,9 @@ func (d *Disk) Pace() time.Duration {
 
 // Slowest returns how long the slowest recent sync took, whether or not that was slow.
 func (d *Disk) Slowest() time.Duration { return d.pace }
+
+// Slow reports whether slow syncs keep coming. One or two are a hiccup.
+func (d *Disk) Slow() bool { return d.syncs.Tail() >= slowSync }
 
 // Usual returns how long a sync takes while the disk is not slow.
 func (d *Disk) Usual() time.Duration { return d.usual }
@@ -127,11 +117,13 @@ func (d *Disk) Progress() clock.Mono {
 	return progress
 }
 
-// Quiet returns how long ago that was.
+// ApplyOverdue returns by how much the present batch of writes has outlasted a tick. A large one takes a good part of that on any node.
+func (d *Disk) ApplyOverdue(now clock.Mono) time.Duration {
+	if d.applyingSince == 0 {
+		return 0
+	}
+	return max(now.Sub(d.applyingSince)-Tick, 0)
+}
+
+// Quiet returns the time since Progress.
 func (d *Disk) Quiet(now clock.Mono) time.Duration { return since(d.Progress(), now) }
-
-// Slow reports whether the node should take no more leases for now.
-func (d *Disk) Slow(now clock.Mono) bool { return since(d.slowAt, now) < wellAfter }
-
-// Ailing reports whether the node should give away the leases that it has.
-func (d *Disk) Ailing() bool { return d.ailing }

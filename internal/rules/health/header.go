@@ -25,8 +25,7 @@ const (
 	Unproved
 	// Quick means that the sender's quick heartbeats reach the receiver, which is to judge it by those.
 	Quick
-	// Lagging means that the sender finds the receiver an Outlier.
-	Lagging
+	_ // Release 0.4 says by this that it finds the receiver slow.
 	// Clogged means that the sender's work does not get to the receiver and back in time. See Delivery.
 	Clogged
 )
@@ -68,10 +67,12 @@ type Header struct {
 	Work   Work
 	// Edition grows with what the sender has read of the system ranges. It is zero until an upgrade from 0.4 is final.
 	Edition uint64
+	// Promptness is zero if the sender does not tell it. Release 0.4 cannot read any other.
+	Promptness Promptness
 }
 
-// These are set in the encoded Strain of a header that ends with a Forecast, and then an Edition.
-const hasForecast, hasEdition Strain = 0x40, 0x20
+// These are set in the encoded Strain of a header that ends with a Forecast, an Edition and a Promptness, in that order.
+const hasForecast, hasEdition, hasPromptness Strain = 0x40, 0x20, 0x10
 
 // Encode appends h to buf.
 func (h *Header) Encode(buf []byte) []byte {
@@ -87,6 +88,9 @@ func (h *Header) Encode(buf []byte) []byte {
 	if h.Edition != 0 {
 		strain |= hasEdition
 	}
+	if h.Promptness != (Promptness{}) {
+		strain |= hasPromptness
+	}
 	buf = wire.Append(wire.Append(buf, h.Flags), strain)
 	buf = wire.Append(wire.Append(buf, h.Work.Leases), h.Work.Load)
 	if strain&hasForecast != 0 {
@@ -94,6 +98,9 @@ func (h *Header) Encode(buf []byte) []byte {
 	}
 	if strain&hasEdition != 0 {
 		buf = wire.Append(buf, h.Edition)
+	}
+	if strain&hasPromptness != 0 {
+		buf = wire.AppendBool(wire.Append(buf, h.Promptness.Tail), h.Promptness.Slow)
 	}
 	return buf
 }
@@ -116,7 +123,7 @@ func (h *Header) Decode(r *wire.Reader) error {
 	wire.Read(r, &h.Strain)
 	wire.Read(r, &h.Work.Leases)
 	wire.Read(r, &h.Work.Load)
-	h.Work.Forecast = Forecast{}
+	h.Work.Forecast, h.Promptness = Forecast{}, Promptness{}
 	if h.Strain&hasForecast != 0 {
 		h.Strain &^= hasForecast
 		h.Work.Forecast = readForecast(r)
@@ -124,6 +131,11 @@ func (h *Header) Decode(r *wire.Reader) error {
 	if h.Edition = 0; h.Strain&hasEdition != 0 {
 		h.Strain &^= hasEdition
 		wire.Read(r, &h.Edition)
+	}
+	if h.Strain&hasPromptness != 0 {
+		h.Strain &^= hasPromptness
+		wire.Read(r, &h.Promptness.Tail)
+		h.Promptness.Slow = r.Bool()
 	}
 	return r.Err()
 }

@@ -45,6 +45,9 @@ func FuzzHeader(f *testing.F) {
 	seed.Edition = 17
 	check(f, seed)
 	f.Add(seed.Encode(nil))
+	seed.Promptness = Promptness{Tail: 17, Slow: true}
+	check(f, seed)
+	f.Add(seed.Encode(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var h Header
 		if r := wire.NewReader(data); h.Decode(&r) == nil {

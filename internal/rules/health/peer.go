@@ -238,6 +238,14 @@ func (p *Peer) SilentAt(timesOut clock.Mono) clock.Mono {
 	return min(p.FramesUntil(), max(unhurried, timesOut))
 }
 
+// Promptness returns what the peer has last said of itself, or what is assumed if it says nothing.
+func (p *Peer) Promptness() Promptness {
+	if p.Latest.Promptness.Tail == 0 {
+		return Promptness{Tail: max(p.Latest.Pace, untoldTail)}
+	}
+	return p.Latest.Promptness
+}
+
 // Condition returns what Judge last found.
 func (p *Peer) Condition() Condition { return p.condition }
 

@@ -32,38 +32,31 @@ func TestDiskProgress(t *testing.T) {
 	}
 }
 
-func TestSlowAndAilingDisks(t *testing.T) {
-	type run struct {
-		syncs int
-		each  time.Duration
-	}
-	const quick, toAil, toHeal = slowSync / 2, int(ailingAfter / slowSync), int(2 * wellAfter / slowSync)
+func TestOnlySlowSyncsThatKeepComingMakeADiskSlow(t *testing.T) {
 	for _, c := range []struct {
-		name         string
-		runs         []run
-		slow, ailing bool
+		name string
+		// Each slow sync is followed by so many quick ones.
+		slow  time.Duration
+		quick int
+		want  bool
 	}{
-		{"just quick enough", []run{{2 * toAil, slowSync - 1}}, false, false},
-		{"one slow sync", []run{{1, slowSync}}, true, false},
-		{"slow for almost too long", []run{{toAil - 1, slowSync}}, true, false},
-		{"slow for too long", []run{{toAil, slowSync}}, true, true},
-		{"a quick one starts the count again", []run{{toAil - 1, slowSync}, {1, quick}, {toAil - 1, slowSync}}, true, false},
-		{"one long stall", []run{{1, ailingAfter - 1}}, true, false},
-		{"a stall soon after a slow sync", []run{{1, slowSync}, {1, 2 * cripplingSync}}, true, false},
-		{"slow, and almost crippled", []run{{toHeal, slowSync}, {1, cripplingSync}}, true, false},
-		{"slow, and then crippled", []run{{toHeal, slowSync}, {1, cripplingSync + 1}}, true, true},
-		{"almost well again", []run{{toAil, slowSync}, {toHeal - 1, quick}}, true, true},
-		{"well again", []run{{toAil, slowSync}, {toHeal, quick}}, false, false},
+		{"just quick enough", slowSync - 1, 0, false},
+		{"every sync is slow", slowSync, 0, true},
+		{"a pause now and then", 500 * time.Millisecond, 100, false},
 	} {
 		d, now := Disk{}, start
-		for _, r := range c.runs {
-			for range r.syncs {
-				d.Synced(now, now.Add(r.each))
-				now = now.Add(r.each)
-			}
+		sync := func(took time.Duration) {
+			d.Synced(now, now.Add(took))
+			now = now.Add(took)
 		}
-		if d.Slow(now) != c.slow || d.Ailing() != c.ailing {
-			t.Errorf("%s: slow is %t and ailing %t", c.name, d.Slow(now), d.Ailing())
+		for range 50 {
+			for range c.quick {
+				sync(slowSync / 10)
+			}
+			sync(c.slow)
+		}
+		if d.Slow() != c.want {
+			t.Errorf("%s: slow is %t", c.name, !c.want)
 		}
 	}
 }

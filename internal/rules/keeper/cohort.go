@@ -35,8 +35,8 @@ func DecideCohort(c *Cohort, nodes Nodes, now clock.Mono) Verdict {
 		return Verdict{}
 	}
 	self := nodes(c.Self.Node)
-	v := Verdict{renews: true, anyLoad: !self.Shedding && self.Work.Utilization(0) <= Busy}
-	if d := place(r, nodes, now); d.Action == Wait && d.Reason != TargetLagging {
+	v := Verdict{renews: true, anyLoad: self.Work.Utilization(0) <= Busy}
+	if d := place(r, nodes, now); d.Action == Wait && !self.Slow && d.Reason != TargetLagging {
 		v.stay = d
 	}
 	return v

@@ -29,7 +29,8 @@ func TestACohortDecidesAsEachOfItsRangesWould(t *testing.T) {
 			c.Desc.Replicas = append(c.Desc.Replicas, ranges.Replica{ID: ranges.ReplicaID(i + 1), Node: ranges.NodeID(i + 1), Region: region, Role: role})
 			all[ranges.NodeID(i+1)] = Node{
 				Condition: mostly(t, "condition", health.Fit, health.Healthy, health.Silent), Quiet: mostly(t, "quiet", 0, deposeAfter, health.Silence),
-				Leaving: mostly(t, "leaving", false, true), Stalled: mostly(t, "stalled", false, true), Shedding: mostly(t, "shedding", false, true),
+				Leaving: mostly(t, "leaving", false, true), Stalled: mostly(t, "stalled", false, true),
+				Promptness: health.Promptness{Tail: mostly(t, "tail", time.Millisecond, time.Second), Slow: mostly(t, "slow", false, true)},
 				Regrouping: mostly(t, "regrouping", false, true), Willing: true, FairShare: 100,
 				Work: health.Work{Leases: mostly(t, "leases", 100, 10, 200), Load: rapid.IntRange(0, 1000).Draw(t, "load"), Forecast: health.Forecast{Capacity: 1000}},
 			}

@@ -111,16 +111,16 @@ func rank(r *Range, nodes Nodes) (ahead int, first ranges.Replica) {
 		if !other.Votes() || other.ID == r.Leader.ID || other.ID == r.Self.ID || Suspected(nodes(other.Node).Quiet) {
 			continue
 		}
-		if compareCandidates(r, other, r.Self) < 0 {
+		if compareCandidates(r, nodes, other, r.Self) < 0 {
 			ahead++
 		}
-		if first.ID == 0 || compareCandidates(r, other, first) < 0 {
+		if first.ID == 0 || compareCandidates(r, nodes, other, first) < 0 {
 			first = other
 		}
 	}
 	if r.Damaged || r.Outdated {
 		ahead += 2 * len(r.Desc.Replicas)
-	} else if r.leaving(nodes(r.Self.Node)) {
+	} else if nodes(r.Self.Node).Leaving {
 		ahead += len(r.Desc.Replicas) // It is the holder of last resort.
 	}
 	if ahead == 0 {
@@ -129,13 +129,13 @@ func rank(r *Range, nodes Nodes) (ahead int, first ranges.Replica) {
 	return ahead, first
 }
 
-func compareCandidates(r *Range, a, b ranges.Replica) int {
-	for _, heir := range [...]ranges.ReplicaID{r.Heir, r.Heirs[0], r.Heirs[1]} {
-		if order := compareBool(a.ID != heir, b.ID != heir); order != 0 {
-			return order
-		}
-	}
-	return CompareByPolicy(r.Desc.ID, r.Preferred, a, b)
+// compareCandidates puts slow nodes last. One that took its share of a failure's elections would be the last to finish them.
+func compareCandidates(r *Range, nodes Nodes, a, b ranges.Replica) int {
+	named := func(heir ranges.ReplicaID) int { return compareBool(a.ID != heir, b.ID != heir) }
+	return cmp.Or(
+		named(r.Heir), compareBool(nodes(a.Node).Slow, nodes(b.Node).Slow), named(r.Heirs[0]), named(r.Heirs[1]),
+		CompareByPolicy(r.Desc.ID, r.Preferred, a, b),
+	)
 }
 
 // CompareByPolicy gives the order in which a range's replicas campaign if its holder has named no heirs.

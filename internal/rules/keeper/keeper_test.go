@@ -161,29 +161,42 @@ func TestHolderAtHome(t *testing.T) {
 	})
 }
 
-func TestHolderThatCannotKeepUp(t *testing.T) {
-	shedding := func(ofRange int, ofNodes ...int) func(*scene) {
-		return func(s *scene) { s.load(ofRange, ofNodes...); s.nodes[1].Shedding = true }
+func TestSlowHolder(t *testing.T) {
+	const ms = time.Millisecond
+	// slow gives the holder its tail. The others' are 5 ms, and the second region is 30 ms away.
+	slow := func(tail time.Duration, more func(*scene)) func(*scene) {
+		return func(s *scene) {
+			s.load(1, 300, 2000, 2000, 2000, 2000)
+			for id, distance := range map[int]time.Duration{2: ms, 3: 30 * ms, 4: 30 * ms, 5: 75 * ms} {
+				s.nodes[id].Tail, s.nodes[id].Distance = 5*ms, distance
+			}
+			s.nodes[1].Promptness = health.Promptness{Tail: tail, Slow: true}
+			more(s)
+		}
 	}
+	neighbourIsFull := func(s *scene) { s.nodes[2].Work.Load = 9000 }
 	checkDecisions(t, 1, 1, []decisionCase{
-		{"a starved node looks idle, and still gives the lease to its neighbour", shedding(0, 300, 2000, 2000, 2000, 2000), Move, Shedding, 2},
-		{"or to the next region if the neighbour is full", shedding(1, 300, 9000, 2000, 3000, 2000), Move, Shedding, 3},
-		{"or to nobody if all are", shedding(1, 300, 9000, 9000, 9000, 9000), Wait, AtHome, 0},
-		{"a node with a hot range gives its light ones to its neighbour", shedding(1, 9000, 2000, 2000, 2000, 2000), Move, Shedding, 2},
-		{"but not to another region", shedding(1, 9000, 8500, 2000, 2000, 2000), Wait, AtHome, 0},
-		{"it keeps the hot one", shedding(5000, 9000, 2000, 2000, 2000, 2000), Wait, AtHome, 0},
-		{"unless its neighbour is a far better machine", func(s *scene) {
-			shedding(5000, 5000, 2000)(s)
-			s.nodes[1].Work.Capacity = 4000
-		}, Move, Shedding, 2},
-		{"its own lag makes a willing neighbour seem slow", func(s *scene) {
-			shedding(1, 300, 2000)(s)
+		{"it looks idle, and still gives the lease to its neighbour", slow(21*ms, func(*scene) {}), Move, Shedding, 2},
+		{"unless that is not clearly quicker", slow(20*ms, func(*scene) {}), Wait, AtHome, 0},
+		{"or is full", slow(50*ms, neighbourIsFull), Wait, AtHome, 0},
+		{"a longer tail pays for the way to the next region", slow(51*ms, neighbourIsFull), Move, Shedding, 3},
+		{"nobody has room", slow(time.Second, func(s *scene) { s.load(1, 300, 9000, 9000, 9000, 9000) }), Wait, AtHome, 0},
+		{"every majority has a slow disk", slow(time.Second, func(s *scene) { s.Pace = time.Second }), Wait, AtHome, 0},
+		{"its own lag makes a willing neighbour seem slow", slow(50*ms, func(s *scene) {
 			s.nodes[2].Condition, s.nodes[2].Willing = health.Healthy, true
-		}, Move, Shedding, 2},
-		{"a heavy range that has only just come stays", func(s *scene) { shedding(1000, 4000, 2000)(s); s.AcquiredAt = now }, Wait, AtHome, 0},
-		{"a light one does not", func(s *scene) { shedding(10, 4000, 2000)(s); s.AcquiredAt = now }, Move, Shedding, 2},
-		{"idle peers have not shown what they can do", shedding(1, 4000), Wait, AtHome, 0},
+		}), Move, Shedding, 2},
+		{"a new lease first serves the requests that have waited for it", slow(50*ms, func(s *scene) { s.AcquiredAt = now }), Wait, Leaving, 0},
 	})
+}
+
+func TestASlowNodeIsLastInLine(t *testing.T) {
+	for self, want := range map[int]bool{2: false, 3: true} {
+		s := newScene(self, 1)
+		s.Heirs, s.nodes[2].Slow = lease.Heirs{2, 3}, true
+		if FirstInLine(&s.Range, s.node) != want {
+			t.Errorf("replica %d is first in line: %t", self, !want)
+		}
+	}
 }
 
 func TestHolderAway(t *testing.T) {

@@ -12,9 +12,9 @@ const (
 	TargetLagging Reason = "the replica that should hold the lease is still catching up"
 	LastResort    Reason = "no other replica can take the lease"
 	GoingHome     Reason = "sending the lease to a preferred region"
-	Leaving       Reason = "giving the lease away: the node is draining, full, slow or off time, or the replica is being removed"
+	Leaving       Reason = "giving the lease away: the node is draining, full, clogged or off time, or the replica is being removed"
 	Balancing     Reason = "balancing leases"
-	Shedding      Reason = "giving the lease away: the node cannot keep up with its requests"
+	Shedding      Reason = "giving the lease away: the node is slower than its peers"
 	Ordered       Reason = "moving the lease on command"
 
 	// A leader's, while it has no lease.

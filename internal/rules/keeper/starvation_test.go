@@ -61,7 +61,7 @@ func TestAStarvedHolderLooksAtALaggingTargetOnlyWhenItRenews(t *testing.T) {
 	if d := s.decide(now); d.Reason != TargetLagging || d.Next != s.RenewAt {
 		t.Errorf("got %+v", d)
 	}
-	s.nodes[3].Shedding = true
+	s.nodes[3].Slow = true
 	if d := s.decide(now); d.Next != now.Add(retryEvery) {
 		t.Errorf("while it sheds leases: got %+v", d)
 	}

@@ -28,6 +28,8 @@ type message struct {
 	busy, fast bool
 	// timeout is the one that the sender gives the receiver.
 	timeout time.Duration
+	// usual is the timeout that most of the sender's peers keep to for it, or zero.
+	usual time.Duration
 }
 
 func (m *message) encode(buf []byte) []byte {
@@ -37,7 +39,7 @@ func (m *message) encode(buf []byte) []byte {
 	buf = wire.AppendBool(buf, false) // Release 0.4 expects a flag here, and ignores it.
 	buf = appendNodes(m.note.Encode(appendNodes(buf, m.suspects)), m.timedOut)
 	// Release 0.4 ignores the rest, and does not send it.
-	return wire.Append(wire.AppendBool(wire.AppendBool(buf, m.busy), m.fast), m.timeout)
+	return wire.Append(wire.Append(wire.AppendBool(wire.AppendBool(buf, m.busy), m.fast), m.timeout), m.usual)
 }
 
 func appendNodes(buf []byte, nodes []ranges.NodeID) []byte {
@@ -73,8 +75,9 @@ func (m *message) decode(data []byte) error {
 	if r.More() {
 		m.busy, m.fast = r.Bool(), r.Bool()
 		wire.Read(&r, &m.timeout)
+		wire.Read(&r, &m.usual)
 	}
-	if m.held < 0 || m.stalled < 0 || m.timeout < 0 {
+	if m.held < 0 || m.stalled < 0 || m.timeout < 0 || m.usual < 0 {
 		r.Fail()
 	}
 	return r.Err()

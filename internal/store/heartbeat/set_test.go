@@ -180,7 +180,7 @@ func TestTheRateFollowsTheLoadAndTheNeed(t *testing.T) {
 
 func TestAHeartbeatOfTheLastReleaseAsksForNothingNew(t *testing.T) {
 	whole := (&message{from: 1, to: 2, serving: true}).encode(nil)
-	const added = 3 // two flags, and a timeout of zero
+	const added = 4 // two flags, and two timeouts of zero
 	var m message
 	if err := m.decode(whole[:len(whole)-added]); err != nil || !m.serving || m.busy || m.fast || m.timeout != 0 {
 		t.Errorf("got %+v and %v", m, err)
@@ -257,4 +257,53 @@ func FuzzMessage(f *testing.F) {
 			t.Fatalf("%+v came back as %+v", m, again)
 		}
 	})
+}
+
+// tell gives a node five more peers, each of which sends it m.
+func (p *pair) tell(e *end, to ranges.ProcessID, m message) {
+	for other := range ranges.NodeID(5) {
+		m.from, m.to, m.sent = 9, to, p.now
+		if _, _, known := e.search(3 + other); !known {
+			e.Add(3+other).Accept(m.from, clock.Never)
+		}
+		if err := e.Receive(3+other, m.encode(nil)); err != nil {
+			p.t.Fatal(err)
+		}
+	}
+}
+
+func TestAStarvedVoterHoldsNoTakeoverUp(t *testing.T) {
+	p := newPair(t)
+	p.voter.NoteStarved(true)
+	p.holder.NoteBusy(p.now.Mono)
+	for range 2 * health.Silence / health.FastInterval {
+		p.tell(p.holder, 1, message{timeout: health.ShortTimeout})
+		p.run(health.FastInterval)
+	}
+	p.holder.paused = true
+	p.run(4 * health.FastInterval)
+	p.tell(p.voter, 2, message{suspects: []ranges.NodeID{1}})
+	if quiet, _ := p.voter.link.Quiet(p.now.Mono); quiet != health.Suspicion {
+		t.Errorf("once others suspect the holder, it is quiet for %v", quiet)
+	}
+	p.run(3 * health.FastInterval)
+	p.tell(p.voter, 2, message{timedOut: []ranges.NodeID{1}})
+	timedOut := p.timedOut()
+	if reported, _ := p.voter.link.report(p.now.Mono); !timedOut || !reported {
+		t.Errorf("once others have timed it out, the voter has: %t, and says so: %t", timedOut, reported)
+	}
+	if until, _ := p.voter.link.Ask(support.Question{About: support.Subject{Node: 1, Process: 1}}, p.now.Mono); until > p.now.Mono {
+		t.Errorf("its promises run for %v more", until.Sub(p.now.Mono))
+	}
+}
+
+func TestAHolderThatNeedsAStarvedVoterGetsItsLongPromises(t *testing.T) {
+	p := newPair(t)
+	p.voter.NoteStarved(true)
+	p.holder.NoteBusy(p.now.Mono)
+	p.run(time.Second)
+	p.voter.paused = true
+	if p.run(health.Silence / 2); !p.supported() {
+		t.Error("its support has lapsed")
+	}
 }

@@ -41,8 +41,9 @@ type Pulse struct {
 	// Cut is how much shorter than Round the next round is. The time since spentUntil has been saved up.
 	Cut        time.Duration
 	spentUntil clock.Mono
-	// SyncOwed means that this tick's sync has not started.
+	// SyncOwed means that this tick's sync has not started, and OwedFrom is when the first tick that waits for it was due.
 	SyncOwed bool
+	OwedFrom clock.Mono
 	// FramesAt is when this tick's frames go out, or zero once they have.
 	FramesAt clock.Mono
 	// SyncedAt is when the latest sync started, and SyncTook how long the last one took.

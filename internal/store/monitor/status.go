@@ -18,7 +18,7 @@ func (s *Service) PublishStatus() {
 	status := &stats.Status{
 		Vetted: me.Vetted, CaughtUp: me.Vetted && s.applier.Backlog() < admission.BusyBacklog,
 		WriteFailure: s.loop.Engine.WriteFailure(),
-		Draining:     me.Draining, DiskFull: me.DiskFull, DiskSlow: me.Disk.Ailing(), Degraded: me.Degradation.Degraded(now),
+		Draining:     me.Draining, DiskFull: me.DiskFull, Degraded: me.Slow(), Tail: me.Probe.Tail(),
 		Clogged: me.Clogging.Degraded(now), ClockAstray: me.Time.Astray, ClockOffset: s.loop.Now.Wall.Sub(cluster),
 		Replicas: s.replicas.Count(), Leases: me.Leases, Load: me.Load.Rate, Capacity: s.peers.Planner.Capacity(), Parked: s.replicas.Parking.Parked,
 		ApplyBacklog: s.applier.Backlog(),
@@ -26,7 +26,7 @@ func (s *Service) PublishStatus() {
 	}
 	status.Reads, status.Overloads = s.server.Counts.ReadsFinished.Load(), s.loop.Admission.Refusals()
 	status.Delays, status.Refusals = s.loop.Admission.Delays(), s.loop.Admission.RefusalsByReason()
-	status.Overloaded = s.peers.Planner.Overloaded()
+	status.DiskSlow, status.Overloaded = me.Slow() && me.Disk.Slow(), me.Slow() && s.loop.ShortOfCPU()
 	s.loop.Admission.LogSlowRequests(s.loop.Logger, now)
 	s.lifecycle.Describe(status)
 	s.repairer.Describe(status)

@@ -65,11 +65,11 @@ func (l *Link) transit(now clock.Mono, self ranges.ProcessID, busy bool) health.
 	if now.Sub(d.reportedAt) < 2*health.Tick {
 		wait = max(wait, d.requestsWait)
 	}
-	return health.Transit{Wait: wait - l.Heartbeats.RoundTrip(), Alive: l.QuickQuiet < health.Silence, Busy: busy || now < d.busyUntil}
+	return health.Transit{Wait: wait - l.Heartbeats.RoundTrip(), Alive: l.QuickQuiet < health.Silence, Busy: busy || now < d.busyUntil, Lossy: l.loss.Lossy()}
 }
 
 // blame runs on each tick. It finds the peers that are clogged, which their next frames tell them.
-// ownFault means that this node is clogged or degraded itself.
+// ownFault means that this node is clogged or slow itself.
 func (ls Links) blame(now clock.Mono, self ranges.ProcessID, busy, ownFault bool) {
 	alive, suspect := 0, 0
 	for _, l := range ls {
@@ -91,7 +91,12 @@ func (s *Set) judgeDelivery() {
 		c.busyUntil = now.Add(busyExcuse)
 	}
 	busy := now < c.busyUntil
-	s.Links.blame(now, s.loop.Process, busy, c.Degraded(now) || s.Self.Degradation.Degraded(now))
+	for _, l := range s.Links {
+		if s.loop.Packets != nil {
+			l.loss.Sample(now, l.Condition() == health.Silent, func() health.Packets { return s.loop.Packets(l.Node) })
+		}
+	}
+	s.Links.blame(now, s.loop.Process, busy, c.Degraded(now) || s.Self.Slow())
 
 	var accusers []string
 	alive, behind := 0, false
@@ -107,7 +112,7 @@ func (s *Set) judgeDelivery() {
 	was := c.Degraded(now)
 	// The peers have watched for seconds already. If it has meanwhile lost its leases they will
 	// soon stop, and it would take the leases back.
-	c.JudgeAtOnce(!busy && health.Blamed(s.Hooks.Replicas.Region(), accusers, alive), s.Self.Leases > 0, now)
+	c.Judge(!busy && health.Blamed(s.Hooks.Replicas.Region(), accusers, alive), s.Self.Leases > 0, now)
 	if behind || len(accusers) > 0 {
 		// With no leases it has less work, and fewer peers see the fault. One is now enough.
 		c.Prolong(now)

@@ -88,6 +88,8 @@ type Replicas interface {
 	Vetted()
 	// PokeAll follows a change in the node's own health.
 	PokeAll()
+	// PokeHolders follows one that concerns only its leases.
+	PokeHolders()
 	// PeersChanged follows changes in peers' health.
 	PeersChanged([]Change)
 	// PeerRestarted follows the first frame from a new process of a peer's.

@@ -10,7 +10,7 @@ func (s *Set) SurveyWork() {
 	peers := make([]*balance.Peer, 0, len(s.Links))
 	for _, l := range s.Links {
 		if p := &l.Balance; l.Shared > 0 {
-			p.Node, p.Region, p.Away, p.Reported = l.Node, l.region, l.Condition() < health.Healthy, l.Latest.Work
+			p.Node, p.Region, p.Away, p.Reported = l.Node, l.region, l.Condition() < health.Healthy || l.Promptness().Slow, l.Latest.Work
 			peers = append(peers, p)
 		}
 	}

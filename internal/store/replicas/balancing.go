@@ -38,27 +38,16 @@ func newBalancing(l *loop.Loop) balancing {
 // balance runs on each tick.
 func (s *Set) balance() {
 	s.Peers.SurveyWork()
-	s.watchDelays()
 	if s.Peers.Planner.Due(s.Loop.Now.Mono, s.balancing.random.Float64) {
 		s.gaugeCapacity()
 		s.chooseHeirs()
 	}
 }
 
-// watchDelays has every lease reconsidered when the node starts shedding them.
-func (s *Set) watchDelays() {
-	planner := &s.Peers.Planner
-	wasOverloaded, wasShedding := planner.Overloaded(), planner.Shedding()
-	planner.WatchDelays(s.Loop.Admission.Delays(), s.Loop.Now.Mono)
-	if planner.Overloaded() && !wasOverloaded {
-		s.Loop.Logger.Warn("this node is too short of CPU to keep up, and most peers are not: giving leases away", "leases", planner.Leases, "load", int(planner.Load))
-	}
-	if planner.Shedding() && !wasShedding {
-		for _, e := range s.Index.Current {
-			if e.Replica.Holding() {
-				e.Replica.Poke()
-			}
-		}
+// PokeHolders has the keeper look at every lease that the node holds.
+func (s *Set) PokeHolders() {
+	for r := range s.rows.LedBy(s.Loop.Node) {
+		r.Poke()
 	}
 }
 

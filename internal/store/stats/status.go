@@ -35,10 +35,12 @@ type Status struct {
 	Version version.Cluster
 	// WriteFailure is why the engine cannot write tables, or nil.
 	WriteFailure error
-	// DiskSlow, ClockAstray, Degraded and Clogged each make the node give its leases away.
-	DiskSlow, ClockAstray, Degraded, Clogged bool
-	// Overloaded means that it has lately been unable to keep up while most of its peers could, and takes no leases.
-	Overloaded bool
+	// ClockAstray, Degraded and Clogged each make the node give its leases away. Degraded means that it is slower than its peers.
+	ClockAstray, Degraded, Clogged bool
+	// DiskSlow and Overloaded say whether a degraded node waits for its disk, and for its cores.
+	DiskSlow, Overloaded bool
+	// Tail is that of its health.Probe.
+	Tail time.Duration
 	// ClockOffset is its wall clock less the cluster's time.
 	ClockOffset time.Duration
 

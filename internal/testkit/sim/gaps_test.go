@@ -35,8 +35,7 @@ func TestAHolderThatIsSlowWithTimelyHeartbeatsGivesItsLeasesAway(t *testing.T) {
 		}
 		return nil
 	}
-	known.Failure(t, "slow-holder-keeps-its-leases", keeps("300ms"))
-	if err := keeps("1500ms"); err != nil {
+	if err := errors.Join(keeps("300ms"), keeps("1500ms")); err != nil {
 		t.Error(err)
 	}
 }

@@ -1,0 +1,120 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+)
+
+const (
+	// A node's tail is the least of probeSpans figures, each of which covers a probeSpan. So a
+	// burst of writes that is over within a second does not show in it.
+	probeSpan, probeSpans = time.Second, 3
+	// One node is clearly slower than another once its tail is over twice the other's, plus slowMargin.
+	// Half of that margin keeps it so.
+	slowMargin = 20 * time.Millisecond
+	// untoldTail stands for that of a node which reports none, as those of release 0.4 do not.
+	// Beside them, only a node with a tail of over 120 ms is slow.
+	untoldTail = 50 * time.Millisecond
+)
+
+// Probe times the way that a write takes through its node: from when a tick is due until its sync has come back to the loop.
+// That covers the scheduler, the loop and the disk. It needs no lease, so a node that has given its leases away does not look cured.
+type Probe struct {
+	// latest is when the last tick ended.
+	latest clock.Mono
+	// The present span began at began, and has had count ticks, of which these were the slowest two.
+	began         clock.Mono
+	count         int
+	worst, second time.Duration
+	// spans has the figures of the latest ones that have ended.
+	spans [probeSpans]time.Duration
+}
+
+// Add takes a tick that was due at the given time, and whose sync has come back at now. A write must be applied too,
+// so the tick counts for at least the disk's ApplyOverdue.
+//
+// One stall is a hiccup however long it is, and moving leases afterwards would only add to its cost. So
+// a tick is not charged for its wait behind the last, and a span leaves out its slowest.
+func (p *Probe) Add(due, now clock.Mono, applying time.Duration) {
+	took := max(now.Sub(max(due, p.latest)), applying)
+	if p.latest = now; p.began == 0 {
+		p.began = now
+	}
+	p.count, p.worst, p.second = p.count+1, max(p.worst, took), max(p.second, min(p.worst, took))
+	if now.Sub(p.began) < probeSpan {
+		return
+	}
+	if p.count == 1 {
+		p.second = took
+	}
+	*p = Probe{began: now, latest: now, spans: [...]time.Duration{p.second, p.spans[0], p.spans[1]}}
+}
+
+// Tail returns how long the slowest fifth of the ticks have taken at least, in each of the last few seconds. It is never zero.
+func (p *Probe) Tail() time.Duration { return max(slices.Min(p.spans[:]), 1) }
+
+// Promptness is what a node tells its peers of its Probe.
+type Promptness struct {
+	Tail time.Duration
+	// Slow means that it should hold no lease which a quicker node could have.
+	Slow bool
+}
+
+// Outpaces reports whether a lease on a slow node would be clearly better off with p, which adds detour to each of its requests.
+func (p Promptness) Outpaces(slow Promptness, detour time.Duration) bool {
+	return slow.Tail > 2*p.Tail+slowMargin/2+detour
+}
+
+// Field is the peers with which a node compares itself.
+type Field struct {
+	// Home has the tails of those in its own region, and Abroad those of the others.
+	Home, Abroad []time.Duration
+	// Detour is the round trip to the nearest of the others.
+	Detour time.Duration
+}
+
+// outpaces reports whether a node with the given tail is clearly slower than most of its region, and among the slowest
+// third there. Past that third, its leases would have to leave the region, and it must be slow enough to pay for that.
+func (f Field) outpaces(tail, margin time.Duration) bool {
+	slower := 0
+	for _, other := range f.Home {
+		if other >= tail {
+			slower++
+		}
+	}
+	return slower < (len(f.Home)+2)/3 && tail > 2*median(f.Home)+margin ||
+		len(f.Abroad) > 0 && tail > 2*median(slices.Concat(f.Home, f.Abroad))+margin+f.Detour
+}
+
+// median returns the greater of two that are in the middle. It reorders tails.
+func median(tails []time.Duration) time.Duration {
+	slices.Sort(tails)
+	return tails[len(tails)/2]
+}
+
+// Slowness is a node's verdict on its own tail.
+type Slowness struct {
+	spell Degradation
+	// slow is the verdict, and tail the latest that has earned it.
+	slow bool
+	tail time.Duration
+}
+
+// Judge runs on each tick. explained means that the node's own work accounts for its tail, and would follow its leases.
+func (s *Slowness) Judge(tail time.Duration, peers Field, holding, explained bool, now clock.Mono) {
+	inSpell, margin := s.spell.Degraded(now), slowMargin
+	if inSpell {
+		margin /= 2
+	}
+	outpaced := (inSpell || !explained) && peers.outpaces(tail, margin)
+	// A node that has no leases, and is slow while it catches up, may have them as soon as that is over.
+	s.spell.Judge(outpaced && (holding || inSpell), holding, now)
+	if s.slow = outpaced || s.spell.Degraded(now); outpaced || !s.slow {
+		s.tail = tail
+	}
+}
+
+// Promptness returns the verdict. A slow node's tail is the last one that was too long, so that its leases go on leaving as it is relieved.
+func (s *Slowness) Promptness() Promptness { return Promptness{s.tail, s.slow} }
