@@ -61,6 +61,7 @@ func (r *Replica) hear(changes []peer.Change) {
 			}
 		case !c.Turned || r.Keeping.awaitsCampaign():
 		case r.Keeping.Reason != keeper.Following || r.Leader().Node == c.Node:
+			r.forgetCandidate(c.Node)
 			r.forgetLevels()
 			r.Poke()
 		}
