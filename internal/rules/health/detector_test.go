@@ -29,50 +29,29 @@ func (b *beating) every(gap, length time.Duration) {
 	}
 }
 
-func TestTimeoutFollowsLateness(t *testing.T) {
-	for _, c := range []struct {
-		name       string
-		gap, since time.Duration
-		want       time.Duration
-	}{
-		{"usual jitter", QuickInterval + usualJitter, 0, UsualTimeout},
-		{"a late heartbeat", 145 * ms, 0, UsualTimeout + 150*ms},
-		{"which is soon forgotten", 145 * ms, 3 * time.Second, UsualTimeout},
-		{"a false alarm", UsualTimeout, 0, Silence},
-		{"which is remembered", UsualTimeout, falseAlarmMemory - time.Second, Silence},
-		{"but not for ever", UsualTimeout, falseAlarmMemory + time.Second, UsualTimeout},
-		{"a real failure", Silence, 0, UsualTimeout},
-	} {
-		b := newBeating()
-		b.every(c.gap, c.gap)
-		if b.every(QuickInterval, c.since); b.Timeout() != c.want {
-			t.Errorf("%s: the timeout is %v, want %v", c.name, b.Timeout(), c.want)
-		}
-	}
-}
-
-func TestABusyPeersTimeoutRisesInSteps(t *testing.T) {
-	const settled = 10 * time.Second // The allowance for jitter has gone by then.
+func TestTheTimeoutFollowsTheLongestRecentGap(t *testing.T) {
+	const remembered, forgotten = (gapSpans - 1) * gapSpan, gapSpans*gapSpan + time.Second
 	for _, c := range []struct {
 		name             string
+		busy             bool
 		trip, gap, since time.Duration
 		want             time.Duration
 	}{
-		{"a steady peer", 30 * ms, FastInterval, 0, ShortTimeout},
-		{"a far one", 75 * ms, FastInterval, 0, 135 * ms},
-		{"a very far one", 390 * ms, FastInterval, 0, UsualTimeout},
-		{"a near miss", 0, 85 * ms, 0, 160 * ms},
-		{"which is soon forgotten", 0, 85 * ms, settled, ShortTimeout},
-		{"a stall as long as the timeout", 0, ShortTimeout, settled, 150 * ms},
-		{"which a far peer's outlasts", 75 * ms, ShortTimeout, settled, 135 * ms},
-		{"a longer one", 0, 150 * ms, settled, UsualTimeout},
-		{"and a longer one still", 0, UsualTimeout, settled, Silence},
-		{"each is remembered", 0, 150 * ms, falseAlarmMemory - time.Second, UsualTimeout},
-		{"but not for ever", 0, 150 * ms, falseAlarmMemory + time.Second, ShortTimeout},
-		{"a real failure", 0, Silence, 0, ShortTimeout},
+		{"a steady peer", false, 0, QuickInterval, 0, UsualTimeout},
+		{"a busy one", true, 30 * ms, FastInterval, 0, ShortTimeout},
+		{"a far one", true, 75 * ms, FastInterval, 0, 135 * ms},
+		{"a very far one", true, 390 * ms, FastInterval, 0, UsualTimeout},
+		{"jitter", true, 0, 66 * ms, 0, ShortTimeout},
+		{"a near miss", true, 0, 80 * ms, 0, 120 * ms},
+		{"which a far peer's timeout allows for", true, 75 * ms, 80 * ms, 0, 135 * ms},
+		{"a false alarm", false, 0, 300 * ms, 0, 450 * ms},
+		{"a long one", false, 0, 600 * ms, 0, Silence},
+		{"each is remembered", true, 0, 300 * ms, remembered, 450 * ms},
+		{"but not for ever", true, 0, 300 * ms, forgotten, ShortTimeout},
+		{"a real failure", true, 0, Silence, 0, ShortTimeout},
 	} {
 		b := newBeating()
-		b.Busy, b.Trip = true, c.trip
+		b.Busy, b.Trip = c.busy, c.trip
 		b.every(c.gap, c.gap)
 		if b.every(FastInterval, c.since); b.Timeout() != c.want {
 			t.Errorf("%s: the timeout is %v, want %v", c.name, b.Timeout(), c.want)
@@ -106,7 +85,7 @@ func TestAFailureIsNoFalseAlarmHoweverItsHeartbeatsAreDated(t *testing.T) {
 }
 
 func TestQuietReachesSilenceAtTheTimeout(t *testing.T) {
-	for gap, timeout := range map[time.Duration]time.Duration{QuickInterval: UsualTimeout, UsualTimeout: Silence} {
+	for gap, timeout := range map[time.Duration]time.Duration{QuickInterval: UsualTimeout, 500 * ms: Silence} {
 		b := newBeating()
 		b.every(gap, gap)
 		if before, at := b.Quiet(b.now.Add(timeout-ms)), b.Quiet(b.now.Add(timeout)); before >= Silence || at != Silence {
@@ -214,7 +193,7 @@ func TestANodesOwnHiccupIsNotHeldAgainstItsPeers(t *testing.T) {
 	expect("just after it hears again", UsualTimeout, Silence)
 	tick(UsualTimeout+QuickInterval, &near, &far)
 	expect("after its own hiccup", Silence, UsualTimeout)
-	tick(400*ms, &near)
+	tick(510*ms, &near)
 	tick(QuickInterval, &near, &far)
 	expect("after the peer's hiccup", UsualTimeout, Silence)
 }
