@@ -1090,9 +1090,11 @@ func (x *PutMany) GetFirstRangeOnly() bool {
 }
 
 type Pair struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// As in Put.
+	Writer        uint64 `protobuf:"fixed64,3,opt,name=writer,proto3" json:"writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1139,6 +1141,13 @@ func (x *Pair) GetValue() []byte {
 		return x.Value
 	}
 	return nil
+}
+
+func (x *Pair) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
+	}
+	return 0
 }
 
 // Import stores keys with the versions and revisions given. Only a restore sends
@@ -2654,10 +2663,11 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\fR\x02id\"_\n" +
 	"\aPutMany\x12*\n" +
 	"\x05pairs\x18\x01 \x03(\v2\x14.leasekeeper.v1.PairR\x05pairs\x12(\n" +
-	"\x10first_range_only\x18< \x01(\bR\x0efirstRangeOnly\".\n" +
+	"\x10first_range_only\x18< \x01(\bR\x0efirstRangeOnly\"F\n" +
 	"\x04Pair\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xc7\x01\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
+	"\x06writer\x18\x03 \x01(\x06R\x06writer\"\xc7\x01\n" +
 	"\x06Import\x12*\n" +
 	"\x03kvs\x18\x01 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x03kvs\x12.\n" +
 	"\x04loss\x187 \x01(\v2\x1a.leasekeeper.v1.LossChangeR\x04loss\x12.\n" +

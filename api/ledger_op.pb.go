@@ -1070,7 +1070,9 @@ type Posted struct {
 	// The account has had a hold.
 	Holding bool `protobuf:"varint,7,opt,name=holding,proto3" json:"holding,omitempty"`
 	// For a leg that has been judged and not posted.
-	Terms         *LegTerms `protobuf:"bytes,9,opt,name=terms,proto3" json:"terms,omitempty"`
+	Terms *LegTerms `protobuf:"bytes,9,opt,name=terms,proto3" json:"terms,omitempty"`
+	// With an obstacle: the writer that stands for the request. An earlier copy of it may have made records that have been archived.
+	Writer        uint64 `protobuf:"fixed64,10,opt,name=writer,proto3" json:"writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1166,6 +1168,13 @@ func (x *Posted) GetTerms() *LegTerms {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *Posted) GetWriter() uint64 {
+	if x != nil {
+		return x.Writer
+	}
+	return 0
 }
 
 type FirstAnswer struct {
@@ -2291,7 +2300,7 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x06copied\x18\x01 \x01(\x03R\x06copied\x12\x18\n" +
 	"\achecked\x18\x02 \x01(\x03R\achecked\x12;\n" +
 	"\vholds_ended\x18\x03 \x01(\x0e2\x1a.leasekeeper.v1.HoldsEndedR\n" +
-	"holdsEnded\"\xc4\x02\n" +
+	"holdsEnded\"\xdc\x02\n" +
 	"\x06Posted\x125\n" +
 	"\aanswers\x18\x01 \x03(\v2\x1b.leasekeeper.v1.FirstAnswerR\aanswers\x124\n" +
 	"\bobstacle\x18\x02 \x01(\x0e2\x18.leasekeeper.v1.ObstacleR\bobstacle\x12\x16\n" +
@@ -2301,7 +2310,9 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x05added\x18\x05 \x01(\x03R\x05added\x12\x16\n" +
 	"\x06copied\x18\x06 \x01(\x03R\x06copied\x12\x18\n" +
 	"\aholding\x18\a \x01(\bR\aholding\x12.\n" +
-	"\x05terms\x18\t \x01(\v2\x18.leasekeeper.v1.LegTermsR\x05terms\"\xd1\x01\n" +
+	"\x05terms\x18\t \x01(\v2\x18.leasekeeper.v1.LegTermsR\x05terms\x12\x16\n" +
+	"\x06writer\x18\n" +
+	" \x01(\x06R\x06writer\"\xd1\x01\n" +
 	"\vFirstAnswer\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.leasekeeper.v1.VerdictR\averdict\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x03R\x03seq\x12\x18\n" +

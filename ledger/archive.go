@@ -156,7 +156,7 @@ func (v move) ids(ctx context.Context, spared int64) error {
 				spared--
 			case record.seq <= v.last:
 				// The page's memory is not kept for the sake of a few records.
-				round = append(round, &client.KeyValue{Key: slices.Clone(kv.Key), Value: slices.Clone(kv.Value), ModRevision: kv.ModRevision})
+				round = append(round, &client.KeyValue{Key: slices.Clone(kv.Key), Value: slices.Clone(kv.Value), ModRevision: kv.ModRevision, Writer: kv.Writer})
 			}
 			if len(round) == roundIDs {
 				if err := v.round(ctx, round); err != nil {

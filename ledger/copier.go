@@ -52,7 +52,7 @@ func (c *copier) send(kvs []*client.KeyValue) {
 		var pairs []*client.Pair
 		cost := 0
 		for ; len(kvs) > 0; kvs = kvs[1:] {
-			pair := &client.Pair{Key: []byte(c.keyOf(kvs[0])), Value: kvs[0].Value}
+			pair := &client.Pair{Key: []byte(c.keyOf(kvs[0])), Value: kvs[0].Value, Writer: kvs[0].Writer}
 			more := keyCost + len(pair.Key) + len(pair.Value)
 			if cost+more > writeCost && len(pairs) > 0 {
 				break

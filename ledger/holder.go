@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/rules/account"
@@ -242,6 +244,12 @@ func (s *submission) take(call *api.Posts, wave []submitted, found *client.OpRes
 	}
 	if len(posted.Answers) == len(wave) {
 		return nil, nil
+	}
+	for i := len(posted.Answers); i < len(wave); i++ {
+		if p := wave[i].Post; p.Writer == 0 && call.Upkeep != nil {
+			wave[i].Post = proto.CloneOf(p) // Another attempt may be reading it.
+			wave[i].Writer = account.WriterOfPost(p, i, posted.Writer)
+		}
 	}
 	return posted, nil
 }

@@ -101,7 +101,7 @@ func (s *settlement) run(ctx context.Context, mustRead bool) ([]Receipt, error) 
 	return nil, fmt.Errorf("%w: the accounts kept changing during one transfer", client.ErrOverloaded)
 }
 
-// receipts returns those of a whole transfer. A record that has been archived no longer has its
+// receipts returns those of a whole transfer. A record that has been restored from a backup has no
 // writer, so if an earlier copy of this call has posted any leg, it is taken to have posted those too.
 func (s *settlement) receipts() []Receipt {
 	own := slices.ContainsFunc(s.legs, func(g *leg) bool { return g.foundBy != 0 && g.foundBy == g.writer })

@@ -162,6 +162,9 @@ type call struct {
 	source api.Response
 	// behind is the refusal of a replica that is in a lower recovery epoch than the caller, which can prove its own.
 	behind *api.Error
+	// untimely is the refusal of posts for the time of the call's ID, and posted means that others have applied.
+	untimely *api.Error
+	posted   bool
 	// sent counts the transactions that have been sent, by their digests.
 	sent map[[sha256.Size]byte]uint64
 }
@@ -183,6 +186,10 @@ func (h *Holder) do(ctx context.Context, req *api.Request) (*api.Response, error
 	}
 	c.mu.Unlock()
 	var resp *api.Response
+	if batch.LedgerOpOf(req.Batch).GetPosts() != nil && len(c.id.Nonce) > 0 {
+		// It is as old as the call, so a range that would refuse a late copy of that refuses this too.
+		req.Id = &api.RequestID{UnixMilli: c.id.UnixMilli, Nonce: binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, rand.Uint64()), rand.Uint64())}
+	}
 	if batch.TransactionOf(req.Batch) != nil && len(c.id.Nonce) > 0 {
 		resp = h.transact(ctx, c, req)
 	} else {
@@ -241,6 +248,11 @@ func (c *call) note(resp *api.Response, own bool) {
 	if own && resp.Error.GetCode() == api.Code_CODE_OLDER_EPOCH {
 		c.behind = resp.Error
 	}
+	if results := resp.Result.GetResults(); c.op.GetPosts() != nil && resp.Error.GetIdUnixMilli() != 0 {
+		c.untimely = resp.Error
+	} else if len(results) == 1 && results[0].Posted.GetAdded() > 0 {
+		c.posted = true
+	}
 	if s := &c.source; own && resp.RangeId != 0 {
 		s.RangeId, s.NodeId, s.LeaseSequence, s.RecoveryEpoch = resp.RangeId, resp.NodeId, resp.LeaseSequence, resp.RecoveryEpoch
 		if s.Revision = max(s.Revision, resp.Revision); resp.EpochSpan != nil {
@@ -256,6 +268,8 @@ func (c *call) respond(result *api.OpResult, failure *api.Error) *api.Response {
 	s := &c.source
 	if failure != nil && c.behind != nil && s.RangeId == 0 {
 		failure = c.behind
+	} else if failure != nil && c.untimely != nil && !c.posted {
+		failure = c.untimely // A caller that has made no other attempt then takes a new ID.
 	}
 	resp := &api.Response{
 		Error: failure, Timestamp: c.latest, Revision: s.Revision,

@@ -42,6 +42,11 @@ const (
 	DueHolds = "}/due/" // + EXPIRES + ID
 )
 
+// IsHead reports whether key is the head of an account.
+func IsHead(key []byte) bool {
+	return bytes.HasSuffix(key, []byte(HeadKey)) && IsGroup(key[:len(key)-len(HeadKey)+len("}")])
+}
+
 // Fence is not a number, so an archiver of format 1 stops at it. That one would delete IDs without telling posts of format 2.
 const Fence = "v2"
 

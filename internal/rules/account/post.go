@@ -54,7 +54,7 @@ func Post(g Group, op *api.LedgerOp, at Instant) (_ *api.Posted, lasting bool, _
 		if out.Obstacle, record, err = b.post(p, WriterOfPost(p, i, at.Writer), &answers[i]); err != nil {
 			return nil, false, err
 		} else if out.Obstacle != api.Obstacle_OBSTACLE_NONE {
-			out.Record, out.RecordWriter = bytes.Clone(record.Value), record.Writer
+			out.Record, out.RecordWriter, out.Writer = bytes.Clone(record.Value), record.Writer, at.Writer
 			break
 		}
 		out.Answers = append(out.Answers, &answers[i])

@@ -2,6 +2,7 @@ package batch
 
 import (
 	"errors"
+	"slices"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -47,6 +48,11 @@ func (e *Evaluator) instant() account.Instant {
 // Lasting reports whether the keys that the last batch has left give its result to any later attempt
 // of it, and keep that from applying. Its request ID then needs no record.
 func (e *Evaluator) Lasting() bool { return e.lasting }
+
+// ErasedAccount reports whether the last batch has deleted the head of an account.
+func (e *Evaluator) ErasedAccount() bool {
+	return slices.ContainsFunc(e.data.entries, func(e *entry) bool { return e.written && !e.now.Exists() && account.IsHead(e.key) })
+}
 
 // accountGroup implements account.Group on the running batch's data.
 type accountGroup Evaluator

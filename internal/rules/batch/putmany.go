@@ -48,7 +48,7 @@ func (e *Evaluator) putMany(many *api.PutMany, out *api.OpResult) error {
 		if e.exhausted() {
 			return errExamined
 		}
-		e.set(found, p.Value, 0)
+		e.set(found, p.Value, p.Writer)
 		out.Number++
 	}
 	return nil

@@ -69,7 +69,7 @@ type Command struct {
 	Signature Signature
 	// Format1 is set on an entry that was logged in that format.
 	Format1 bool
-	// Mark is what State.Mark rises to. In format 2 only a Write that brings lost keys back has one.
+	// Mark is what State.Mark rises to. In format 2 only a Write that brings lost keys back, or erases an account, has one.
 	Mark clock.Wall
 
 	// Acquire: the lease to replace, and the new holder.

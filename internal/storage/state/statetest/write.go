@@ -27,6 +27,7 @@ func Write(engine *state.Engine, st *replica.State, req *api.Request, now clock.
 	}
 	st.Revision, st.Importing = out.Command.Revision, st.Importing && out.Command.Import
 	st.Lost, st.Books = out.Command.Loss.Apply(st.Lost), cmp.Or(out.Command.Books, st.Books)
+	st.Mark = max(st.Mark, out.Command.Mark)
 	w := engine.NewWriter()
 	w.Store(out.Command.Data)
 	w.SaveProgress(st)
