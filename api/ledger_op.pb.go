@@ -255,7 +255,7 @@ const (
 	Obstacle_OBSTACLE_SHORT Obstacle = 5
 	// They must be ended before this hold is placed.
 	Obstacle_OBSTACLE_EXPIRED Obstacle = 6
-	// The account has yet to be made ready for holds.
+	// The account can have no hold, since it is not open or has no currency.
 	Obstacle_OBSTACLE_NO_FUNDS       Obstacle = 7
 	Obstacle_OBSTACLE_TOO_MANY_HOLDS Obstacle = 8
 	// The account is so large that a post needs Upkeep.

@@ -239,6 +239,11 @@ func repeat(first Stored, n *newPost, answer *api.FirstAnswer) bool {
 
 // decide gives a post whose ID is unused its first answer. It writes nothing until no obstacle is left.
 func (b *book) decide(n *newPost, answer *api.FirstAnswer) (api.Obstacle, error) {
+	if n.isHold() && !b.holding {
+		if err := b.startFunds(); err != nil {
+			return 0, err
+		}
+	}
 	obstacle, err := b.judge(n, answer)
 	if err != nil || obstacle != api.Obstacle_OBSTACLE_NONE || answer.Verdict == api.Verdict_VERDICT_PERIOD_CLOSED {
 		return obstacle, err
@@ -299,7 +304,7 @@ func (b *book) judge(n *newPost, answer *api.FirstAnswer) (api.Obstacle, error) 
 	short, ifExpired := n.floor != nil && sumIsBelow(b.spendable(), n.change, *n.floor), api.Obstacle_OBSTACLE_NONE
 	if short && b.holding && upkeep.GetHoldsEnded() < api.HoldsEnded_HOLDS_ENDED_ALL {
 		ifExpired = api.Obstacle_OBSTACLE_SHORT
-	} else if n.isHold() && upkeep.GetHoldsEnded() < api.HoldsEnded_HOLDS_ENDED_UNCONTESTED {
+	} else if n.isHold() && upkeep.GetHoldsEnded() < api.HoldsEnded_HOLDS_ENDED_UNCONTESTED && b.tidies(n) {
 		ifExpired = api.Obstacle_OBSTACLE_EXPIRED
 	}
 	if ifExpired != api.Obstacle_OBSTACLE_NONE {
