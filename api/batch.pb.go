@@ -2179,7 +2179,7 @@ type OpResult struct {
 	// Set when a Scan that counts has a span that leaves its range: the resume
 	// key for the count. It differs from resume if the Scan also met a limit.
 	CountResume []byte `protobuf:"bytes,5,opt,name=count_resume,json=countResume,proto3" json:"count_resume,omitempty"`
-	// The positions in DeleteRange.known of keys that were deleted and are not in kvs.
+	// The positions in DeleteRange.known of keys that were deleted and are not in kvs. FindArchived uses it too.
 	Known       []uint32           `protobuf:"varint,6,rep,packed,name=known,proto3" json:"known,omitempty"`
 	Transaction *TransactionResult `protobuf:"bytes,7,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	// Set for a Scan that asked, except by nodes of release 0.3 and earlier.

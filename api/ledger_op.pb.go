@@ -357,6 +357,7 @@ type LedgerOp struct {
 	//	*LedgerOp_Entries
 	//	*LedgerOp_Whole
 	//	*LedgerOp_Leg
+	//	*LedgerOp_Archived
 	Call isLedgerOp_Call `protobuf_oneof:"call"`
 	// How long the caller will wait, if a node has to make further requests for the call. The default is 15 s.
 	TimeoutMillis uint32 `protobuf:"varint,6,opt,name=timeout_millis,json=timeoutMillis,proto3" json:"timeout_millis,omitempty"`
@@ -453,6 +454,15 @@ func (x *LedgerOp) GetLeg() *LegOp {
 	return nil
 }
 
+func (x *LedgerOp) GetArchived() *FindArchived {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerOp_Archived); ok {
+			return x.Archived
+		}
+	}
+	return nil
+}
+
 func (x *LedgerOp) GetTimeoutMillis() uint32 {
 	if x != nil {
 		return x.TimeoutMillis
@@ -489,6 +499,11 @@ type LedgerOp_Leg struct {
 	Leg *LegOp `protobuf:"bytes,7,opt,name=leg,proto3,oneof"`
 }
 
+type LedgerOp_Archived struct {
+	// It goes to the range of its first ID in the archive, and not to the key group's.
+	Archived *FindArchived `protobuf:"bytes,12,opt,name=archived,proto3,oneof"`
+}
+
 func (*LedgerOp_Posts) isLedgerOp_Call() {}
 
 func (*LedgerOp_Balance) isLedgerOp_Call() {}
@@ -498,6 +513,8 @@ func (*LedgerOp_Entries) isLedgerOp_Call() {}
 func (*LedgerOp_Whole) isLedgerOp_Call() {}
 
 func (*LedgerOp_Leg) isLedgerOp_Call() {}
+
+func (*LedgerOp_Archived) isLedgerOp_Call() {}
 
 type ReadBalance struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -535,6 +552,53 @@ func (*ReadBalance) Descriptor() ([]byte, []int) {
 	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{1}
 }
 
+// FindArchived looks for IDs in the account's archive, each at an instant of its own, until one lies beyond the range.
+// OpResult.number counts those that it has looked for, and OpResult.known has the positions of those that it has found.
+type FindArchived struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 1,024, in order.
+	Ids           [][]byte `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindArchived) Reset() {
+	*x = FindArchived{}
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindArchived) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindArchived) ProtoMessage() {}
+
+func (x *FindArchived) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindArchived.ProtoReflect.Descriptor instead.
+func (*FindArchived) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FindArchived) GetIds() [][]byte {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
 // ReadEntries returns those of the entries from first to last that are still in the
 // key group, newest first, as they are stored.
 type ReadEntries struct {
@@ -549,7 +613,7 @@ type ReadEntries struct {
 
 func (x *ReadEntries) Reset() {
 	*x = ReadEntries{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[2]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +625,7 @@ func (x *ReadEntries) String() string {
 func (*ReadEntries) ProtoMessage() {}
 
 func (x *ReadEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[2]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +638,7 @@ func (x *ReadEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntries.ProtoReflect.Descriptor instead.
 func (*ReadEntries) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{2}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadEntries) GetFirst() int64 {
@@ -614,7 +678,7 @@ type Posts struct {
 
 func (x *Posts) Reset() {
 	*x = Posts{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[3]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +690,7 @@ func (x *Posts) String() string {
 func (*Posts) ProtoMessage() {}
 
 func (x *Posts) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[3]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +703,7 @@ func (x *Posts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Posts.ProtoReflect.Descriptor instead.
 func (*Posts) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{3}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Posts) GetPosts() []*Post {
@@ -683,7 +747,7 @@ type Post struct {
 
 func (x *Post) Reset() {
 	*x = Post{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[4]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +759,7 @@ func (x *Post) String() string {
 func (*Post) ProtoMessage() {}
 
 func (x *Post) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[4]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +772,7 @@ func (x *Post) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Post.ProtoReflect.Descriptor instead.
 func (*Post) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{4}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Post) GetId() []byte {
@@ -797,7 +861,7 @@ type LegOp struct {
 
 func (x *LegOp) Reset() {
 	*x = LegOp{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +873,7 @@ func (x *LegOp) String() string {
 func (*LegOp) ProtoMessage() {}
 
 func (x *LegOp) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +886,7 @@ func (x *LegOp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegOp.ProtoReflect.Descriptor instead.
 func (*LegOp) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{5}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LegOp) GetPost() *Post {
@@ -927,7 +991,7 @@ type LegTerms struct {
 
 func (x *LegTerms) Reset() {
 	*x = LegTerms{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1003,7 @@ func (x *LegTerms) String() string {
 func (*LegTerms) ProtoMessage() {}
 
 func (x *LegTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1016,7 @@ func (x *LegTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegTerms.ProtoReflect.Descriptor instead.
 func (*LegTerms) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{6}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LegTerms) GetFloor() int64 {
@@ -1005,7 +1069,7 @@ type Upkeep struct {
 
 func (x *Upkeep) Reset() {
 	*x = Upkeep{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1081,7 @@ func (x *Upkeep) String() string {
 func (*Upkeep) ProtoMessage() {}
 
 func (x *Upkeep) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1094,7 @@ func (x *Upkeep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upkeep.ProtoReflect.Descriptor instead.
 func (*Upkeep) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Upkeep) GetCopied() int64 {
@@ -1079,7 +1143,7 @@ type Posted struct {
 
 func (x *Posted) Reset() {
 	*x = Posted{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1155,7 @@ func (x *Posted) String() string {
 func (*Posted) ProtoMessage() {}
 
 func (x *Posted) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1168,7 @@ func (x *Posted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Posted.ProtoReflect.Descriptor instead.
 func (*Posted) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Posted) GetAnswers() []*FirstAnswer {
@@ -1194,7 +1258,7 @@ type FirstAnswer struct {
 
 func (x *FirstAnswer) Reset() {
 	*x = FirstAnswer{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1270,7 @@ func (x *FirstAnswer) String() string {
 func (*FirstAnswer) ProtoMessage() {}
 
 func (x *FirstAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1283,7 @@ func (x *FirstAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FirstAnswer.ProtoReflect.Descriptor instead.
 func (*FirstAnswer) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FirstAnswer) GetVerdict() Verdict {
@@ -1288,7 +1352,7 @@ type LedgerCall struct {
 
 func (x *LedgerCall) Reset() {
 	*x = LedgerCall{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1300,7 +1364,7 @@ func (x *LedgerCall) String() string {
 func (*LedgerCall) ProtoMessage() {}
 
 func (x *LedgerCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1313,7 +1377,7 @@ func (x *LedgerCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerCall.ProtoReflect.Descriptor instead.
 func (*LedgerCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LedgerCall) GetCall() isLedgerCall_Call {
@@ -1507,7 +1571,7 @@ type NoArguments struct {
 
 func (x *NoArguments) Reset() {
 	*x = NoArguments{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1583,7 @@ func (x *NoArguments) String() string {
 func (*NoArguments) ProtoMessage() {}
 
 func (x *NoArguments) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1596,7 @@ func (x *NoArguments) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoArguments.ProtoReflect.Descriptor instead.
 func (*NoArguments) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{12}
 }
 
 type TransferCall struct {
@@ -1552,7 +1616,7 @@ type TransferCall struct {
 
 func (x *TransferCall) Reset() {
 	*x = TransferCall{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1628,7 @@ func (x *TransferCall) String() string {
 func (*TransferCall) ProtoMessage() {}
 
 func (x *TransferCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[12]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1641,7 @@ func (x *TransferCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferCall.ProtoReflect.Descriptor instead.
 func (*TransferCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{12}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TransferCall) GetId() []byte {
@@ -1637,7 +1701,7 @@ type LegCall struct {
 
 func (x *LegCall) Reset() {
 	*x = LegCall{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1713,7 @@ func (x *LegCall) String() string {
 func (*LegCall) ProtoMessage() {}
 
 func (x *LegCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[13]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1726,7 @@ func (x *LegCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LegCall.ProtoReflect.Descriptor instead.
 func (*LegCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{13}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LegCall) GetAccount() []byte {
@@ -1704,7 +1768,7 @@ type AccountHint struct {
 
 func (x *AccountHint) Reset() {
 	*x = AccountHint{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1716,7 +1780,7 @@ func (x *AccountHint) String() string {
 func (*AccountHint) ProtoMessage() {}
 
 func (x *AccountHint) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[14]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1729,7 +1793,7 @@ func (x *AccountHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountHint.ProtoReflect.Descriptor instead.
 func (*AccountHint) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{14}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AccountHint) GetCurrency() string {
@@ -1758,7 +1822,7 @@ type OlderCall struct {
 
 func (x *OlderCall) Reset() {
 	*x = OlderCall{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1834,7 @@ func (x *OlderCall) String() string {
 func (*OlderCall) ProtoMessage() {}
 
 func (x *OlderCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[15]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1847,7 @@ func (x *OlderCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OlderCall.ProtoReflect.Descriptor instead.
 func (*OlderCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{15}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OlderCall) GetLast() int64 {
@@ -1819,7 +1883,7 @@ type StatementCall struct {
 
 func (x *StatementCall) Reset() {
 	*x = StatementCall{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1895,7 @@ func (x *StatementCall) String() string {
 func (*StatementCall) ProtoMessage() {}
 
 func (x *StatementCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[16]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1908,7 @@ func (x *StatementCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatementCall.ProtoReflect.Descriptor instead.
 func (*StatementCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{16}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StatementCall) GetAfter() *Bookmark {
@@ -1881,7 +1945,7 @@ type Bookmark struct {
 
 func (x *Bookmark) Reset() {
 	*x = Bookmark{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1893,7 +1957,7 @@ func (x *Bookmark) String() string {
 func (*Bookmark) ProtoMessage() {}
 
 func (x *Bookmark) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[17]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1906,7 +1970,7 @@ func (x *Bookmark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Bookmark.ProtoReflect.Descriptor instead.
 func (*Bookmark) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{17}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Bookmark) GetFirst() int64 {
@@ -1948,7 +2012,7 @@ type PeriodCall struct {
 
 func (x *PeriodCall) Reset() {
 	*x = PeriodCall{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2024,7 @@ func (x *PeriodCall) String() string {
 func (*PeriodCall) ProtoMessage() {}
 
 func (x *PeriodCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[18]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2037,7 @@ func (x *PeriodCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeriodCall.ProtoReflect.Descriptor instead.
 func (*PeriodCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{18}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PeriodCall) GetFrom() int64 {
@@ -2015,7 +2079,7 @@ type LedgerReply struct {
 
 func (x *LedgerReply) Reset() {
 	*x = LedgerReply{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2027,7 +2091,7 @@ func (x *LedgerReply) String() string {
 func (*LedgerReply) ProtoMessage() {}
 
 func (x *LedgerReply) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[19]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2040,7 +2104,7 @@ func (x *LedgerReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerReply.ProtoReflect.Descriptor instead.
 func (*LedgerReply) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{19}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LedgerReply) GetFailure() string {
@@ -2139,7 +2203,7 @@ type EntryLine struct {
 
 func (x *EntryLine) Reset() {
 	*x = EntryLine{}
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2151,7 +2215,7 @@ func (x *EntryLine) String() string {
 func (*EntryLine) ProtoMessage() {}
 
 func (x *EntryLine) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[20]
+	mi := &file_leasekeeper_v1_ledger_op_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2164,7 +2228,7 @@ func (x *EntryLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryLine.ProtoReflect.Descriptor instead.
 func (*EntryLine) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{20}
+	return file_leasekeeper_v1_ledger_op_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *EntryLine) GetSeq() int64 {
@@ -2241,17 +2305,20 @@ var File_leasekeeper_v1_ledger_op_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\n" +
-	"\x1eleasekeeper/v1/ledger_op.proto\x12\x0eleasekeeper.v1\x1a\x1bleasekeeper/v1/ledger.proto\x1a!leasekeeper/v1/ledger_books.proto\"\xd3\x02\n" +
+	"\x1eleasekeeper/v1/ledger_op.proto\x12\x0eleasekeeper.v1\x1a\x1bleasekeeper/v1/ledger.proto\x1a!leasekeeper/v1/ledger_books.proto\"\x8f\x03\n" +
 	"\bLedgerOp\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12-\n" +
 	"\x05posts\x18\x02 \x01(\v2\x15.leasekeeper.v1.PostsH\x00R\x05posts\x127\n" +
 	"\abalance\x18\x03 \x01(\v2\x1b.leasekeeper.v1.ReadBalanceH\x00R\abalance\x127\n" +
 	"\aentries\x18\x04 \x01(\v2\x1b.leasekeeper.v1.ReadEntriesH\x00R\aentries\x122\n" +
 	"\x05whole\x18\x05 \x01(\v2\x1a.leasekeeper.v1.LedgerCallH\x00R\x05whole\x12)\n" +
-	"\x03leg\x18\a \x01(\v2\x15.leasekeeper.v1.LegOpH\x00R\x03leg\x12%\n" +
+	"\x03leg\x18\a \x01(\v2\x15.leasekeeper.v1.LegOpH\x00R\x03leg\x12:\n" +
+	"\barchived\x18\f \x01(\v2\x1c.leasekeeper.v1.FindArchivedH\x00R\barchived\x12%\n" +
 	"\x0etimeout_millis\x18\x06 \x01(\rR\rtimeoutMillisB\x06\n" +
 	"\x04call\"\r\n" +
-	"\vReadBalance\"M\n" +
+	"\vReadBalance\" \n" +
+	"\fFindArchived\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\fR\x03ids\"M\n" +
 	"\vReadEntries\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last\x12\x14\n" +
@@ -2449,7 +2516,7 @@ func file_leasekeeper_v1_ledger_op_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_ledger_op_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_leasekeeper_v1_ledger_op_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_leasekeeper_v1_ledger_op_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_leasekeeper_v1_ledger_op_proto_goTypes = []any{
 	(LedgerSupport)(0),    // 0: leasekeeper.v1.LedgerSupport
 	(HoldTrace)(0),        // 1: leasekeeper.v1.HoldTrace
@@ -2458,68 +2525,70 @@ var file_leasekeeper_v1_ledger_op_proto_goTypes = []any{
 	(Obstacle)(0),         // 4: leasekeeper.v1.Obstacle
 	(*LedgerOp)(nil),      // 5: leasekeeper.v1.LedgerOp
 	(*ReadBalance)(nil),   // 6: leasekeeper.v1.ReadBalance
-	(*ReadEntries)(nil),   // 7: leasekeeper.v1.ReadEntries
-	(*Posts)(nil),         // 8: leasekeeper.v1.Posts
-	(*Post)(nil),          // 9: leasekeeper.v1.Post
-	(*LegOp)(nil),         // 10: leasekeeper.v1.LegOp
-	(*LegTerms)(nil),      // 11: leasekeeper.v1.LegTerms
-	(*Upkeep)(nil),        // 12: leasekeeper.v1.Upkeep
-	(*Posted)(nil),        // 13: leasekeeper.v1.Posted
-	(*FirstAnswer)(nil),   // 14: leasekeeper.v1.FirstAnswer
-	(*LedgerCall)(nil),    // 15: leasekeeper.v1.LedgerCall
-	(*NoArguments)(nil),   // 16: leasekeeper.v1.NoArguments
-	(*TransferCall)(nil),  // 17: leasekeeper.v1.TransferCall
-	(*LegCall)(nil),       // 18: leasekeeper.v1.LegCall
-	(*AccountHint)(nil),   // 19: leasekeeper.v1.AccountHint
-	(*OlderCall)(nil),     // 20: leasekeeper.v1.OlderCall
-	(*StatementCall)(nil), // 21: leasekeeper.v1.StatementCall
-	(*Bookmark)(nil),      // 22: leasekeeper.v1.Bookmark
-	(*PeriodCall)(nil),    // 23: leasekeeper.v1.PeriodCall
-	(*LedgerReply)(nil),   // 24: leasekeeper.v1.LedgerReply
-	(*EntryLine)(nil),     // 25: leasekeeper.v1.EntryLine
-	(*BooksCall)(nil),     // 26: leasekeeper.v1.BooksCall
-	(*Account)(nil),       // 27: leasekeeper.v1.Account
-	(*BooksTerms)(nil),    // 28: leasekeeper.v1.BooksTerms
+	(*FindArchived)(nil),  // 7: leasekeeper.v1.FindArchived
+	(*ReadEntries)(nil),   // 8: leasekeeper.v1.ReadEntries
+	(*Posts)(nil),         // 9: leasekeeper.v1.Posts
+	(*Post)(nil),          // 10: leasekeeper.v1.Post
+	(*LegOp)(nil),         // 11: leasekeeper.v1.LegOp
+	(*LegTerms)(nil),      // 12: leasekeeper.v1.LegTerms
+	(*Upkeep)(nil),        // 13: leasekeeper.v1.Upkeep
+	(*Posted)(nil),        // 14: leasekeeper.v1.Posted
+	(*FirstAnswer)(nil),   // 15: leasekeeper.v1.FirstAnswer
+	(*LedgerCall)(nil),    // 16: leasekeeper.v1.LedgerCall
+	(*NoArguments)(nil),   // 17: leasekeeper.v1.NoArguments
+	(*TransferCall)(nil),  // 18: leasekeeper.v1.TransferCall
+	(*LegCall)(nil),       // 19: leasekeeper.v1.LegCall
+	(*AccountHint)(nil),   // 20: leasekeeper.v1.AccountHint
+	(*OlderCall)(nil),     // 21: leasekeeper.v1.OlderCall
+	(*StatementCall)(nil), // 22: leasekeeper.v1.StatementCall
+	(*Bookmark)(nil),      // 23: leasekeeper.v1.Bookmark
+	(*PeriodCall)(nil),    // 24: leasekeeper.v1.PeriodCall
+	(*LedgerReply)(nil),   // 25: leasekeeper.v1.LedgerReply
+	(*EntryLine)(nil),     // 26: leasekeeper.v1.EntryLine
+	(*BooksCall)(nil),     // 27: leasekeeper.v1.BooksCall
+	(*Account)(nil),       // 28: leasekeeper.v1.Account
+	(*BooksTerms)(nil),    // 29: leasekeeper.v1.BooksTerms
 }
 var file_leasekeeper_v1_ledger_op_proto_depIdxs = []int32{
-	8,  // 0: leasekeeper.v1.LedgerOp.posts:type_name -> leasekeeper.v1.Posts
+	9,  // 0: leasekeeper.v1.LedgerOp.posts:type_name -> leasekeeper.v1.Posts
 	6,  // 1: leasekeeper.v1.LedgerOp.balance:type_name -> leasekeeper.v1.ReadBalance
-	7,  // 2: leasekeeper.v1.LedgerOp.entries:type_name -> leasekeeper.v1.ReadEntries
-	15, // 3: leasekeeper.v1.LedgerOp.whole:type_name -> leasekeeper.v1.LedgerCall
-	10, // 4: leasekeeper.v1.LedgerOp.leg:type_name -> leasekeeper.v1.LegOp
-	9,  // 5: leasekeeper.v1.Posts.posts:type_name -> leasekeeper.v1.Post
-	12, // 6: leasekeeper.v1.Posts.upkeep:type_name -> leasekeeper.v1.Upkeep
-	9,  // 7: leasekeeper.v1.LegOp.post:type_name -> leasekeeper.v1.Post
-	12, // 8: leasekeeper.v1.LegOp.upkeep:type_name -> leasekeeper.v1.Upkeep
-	1,  // 9: leasekeeper.v1.LegOp.hold_trace:type_name -> leasekeeper.v1.HoldTrace
-	3,  // 10: leasekeeper.v1.LegOp.refusal:type_name -> leasekeeper.v1.Verdict
-	11, // 11: leasekeeper.v1.LegOp.terms:type_name -> leasekeeper.v1.LegTerms
-	2,  // 12: leasekeeper.v1.Upkeep.holds_ended:type_name -> leasekeeper.v1.HoldsEnded
-	14, // 13: leasekeeper.v1.Posted.answers:type_name -> leasekeeper.v1.FirstAnswer
-	4,  // 14: leasekeeper.v1.Posted.obstacle:type_name -> leasekeeper.v1.Obstacle
-	11, // 15: leasekeeper.v1.Posted.terms:type_name -> leasekeeper.v1.LegTerms
-	3,  // 16: leasekeeper.v1.FirstAnswer.verdict:type_name -> leasekeeper.v1.Verdict
-	17, // 17: leasekeeper.v1.LedgerCall.transfer:type_name -> leasekeeper.v1.TransferCall
-	16, // 18: leasekeeper.v1.LedgerCall.close:type_name -> leasekeeper.v1.NoArguments
-	16, // 19: leasekeeper.v1.LedgerCall.state:type_name -> leasekeeper.v1.NoArguments
-	20, // 20: leasekeeper.v1.LedgerCall.older:type_name -> leasekeeper.v1.OlderCall
-	21, // 21: leasekeeper.v1.LedgerCall.statement:type_name -> leasekeeper.v1.StatementCall
-	23, // 22: leasekeeper.v1.LedgerCall.period:type_name -> leasekeeper.v1.PeriodCall
-	26, // 23: leasekeeper.v1.LedgerCall.books:type_name -> leasekeeper.v1.BooksCall
-	18, // 24: leasekeeper.v1.TransferCall.legs:type_name -> leasekeeper.v1.LegCall
-	19, // 25: leasekeeper.v1.LegCall.hint:type_name -> leasekeeper.v1.AccountHint
-	22, // 26: leasekeeper.v1.StatementCall.after:type_name -> leasekeeper.v1.Bookmark
-	14, // 27: leasekeeper.v1.LedgerReply.receipts:type_name -> leasekeeper.v1.FirstAnswer
-	19, // 28: leasekeeper.v1.LedgerReply.hints:type_name -> leasekeeper.v1.AccountHint
-	27, // 29: leasekeeper.v1.LedgerReply.account:type_name -> leasekeeper.v1.Account
-	25, // 30: leasekeeper.v1.LedgerReply.entries:type_name -> leasekeeper.v1.EntryLine
-	22, // 31: leasekeeper.v1.LedgerReply.bookmark:type_name -> leasekeeper.v1.Bookmark
-	28, // 32: leasekeeper.v1.LedgerReply.books:type_name -> leasekeeper.v1.BooksTerms
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	8,  // 2: leasekeeper.v1.LedgerOp.entries:type_name -> leasekeeper.v1.ReadEntries
+	16, // 3: leasekeeper.v1.LedgerOp.whole:type_name -> leasekeeper.v1.LedgerCall
+	11, // 4: leasekeeper.v1.LedgerOp.leg:type_name -> leasekeeper.v1.LegOp
+	7,  // 5: leasekeeper.v1.LedgerOp.archived:type_name -> leasekeeper.v1.FindArchived
+	10, // 6: leasekeeper.v1.Posts.posts:type_name -> leasekeeper.v1.Post
+	13, // 7: leasekeeper.v1.Posts.upkeep:type_name -> leasekeeper.v1.Upkeep
+	10, // 8: leasekeeper.v1.LegOp.post:type_name -> leasekeeper.v1.Post
+	13, // 9: leasekeeper.v1.LegOp.upkeep:type_name -> leasekeeper.v1.Upkeep
+	1,  // 10: leasekeeper.v1.LegOp.hold_trace:type_name -> leasekeeper.v1.HoldTrace
+	3,  // 11: leasekeeper.v1.LegOp.refusal:type_name -> leasekeeper.v1.Verdict
+	12, // 12: leasekeeper.v1.LegOp.terms:type_name -> leasekeeper.v1.LegTerms
+	2,  // 13: leasekeeper.v1.Upkeep.holds_ended:type_name -> leasekeeper.v1.HoldsEnded
+	15, // 14: leasekeeper.v1.Posted.answers:type_name -> leasekeeper.v1.FirstAnswer
+	4,  // 15: leasekeeper.v1.Posted.obstacle:type_name -> leasekeeper.v1.Obstacle
+	12, // 16: leasekeeper.v1.Posted.terms:type_name -> leasekeeper.v1.LegTerms
+	3,  // 17: leasekeeper.v1.FirstAnswer.verdict:type_name -> leasekeeper.v1.Verdict
+	18, // 18: leasekeeper.v1.LedgerCall.transfer:type_name -> leasekeeper.v1.TransferCall
+	17, // 19: leasekeeper.v1.LedgerCall.close:type_name -> leasekeeper.v1.NoArguments
+	17, // 20: leasekeeper.v1.LedgerCall.state:type_name -> leasekeeper.v1.NoArguments
+	21, // 21: leasekeeper.v1.LedgerCall.older:type_name -> leasekeeper.v1.OlderCall
+	22, // 22: leasekeeper.v1.LedgerCall.statement:type_name -> leasekeeper.v1.StatementCall
+	24, // 23: leasekeeper.v1.LedgerCall.period:type_name -> leasekeeper.v1.PeriodCall
+	27, // 24: leasekeeper.v1.LedgerCall.books:type_name -> leasekeeper.v1.BooksCall
+	19, // 25: leasekeeper.v1.TransferCall.legs:type_name -> leasekeeper.v1.LegCall
+	20, // 26: leasekeeper.v1.LegCall.hint:type_name -> leasekeeper.v1.AccountHint
+	23, // 27: leasekeeper.v1.StatementCall.after:type_name -> leasekeeper.v1.Bookmark
+	15, // 28: leasekeeper.v1.LedgerReply.receipts:type_name -> leasekeeper.v1.FirstAnswer
+	20, // 29: leasekeeper.v1.LedgerReply.hints:type_name -> leasekeeper.v1.AccountHint
+	28, // 30: leasekeeper.v1.LedgerReply.account:type_name -> leasekeeper.v1.Account
+	26, // 31: leasekeeper.v1.LedgerReply.entries:type_name -> leasekeeper.v1.EntryLine
+	23, // 32: leasekeeper.v1.LedgerReply.bookmark:type_name -> leasekeeper.v1.Bookmark
+	29, // 33: leasekeeper.v1.LedgerReply.books:type_name -> leasekeeper.v1.BooksTerms
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_op_proto_init() }
@@ -2535,10 +2604,11 @@ func file_leasekeeper_v1_ledger_op_proto_init() {
 		(*LedgerOp_Entries)(nil),
 		(*LedgerOp_Whole)(nil),
 		(*LedgerOp_Leg)(nil),
+		(*LedgerOp_Archived)(nil),
 	}
-	file_leasekeeper_v1_ledger_op_proto_msgTypes[4].OneofWrappers = []any{}
-	file_leasekeeper_v1_ledger_op_proto_msgTypes[6].OneofWrappers = []any{}
-	file_leasekeeper_v1_ledger_op_proto_msgTypes[10].OneofWrappers = []any{
+	file_leasekeeper_v1_ledger_op_proto_msgTypes[5].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_op_proto_msgTypes[7].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_op_proto_msgTypes[11].OneofWrappers = []any{
 		(*LedgerCall_Transfer)(nil),
 		(*LedgerCall_Void)(nil),
 		(*LedgerCall_Open)(nil),
@@ -2551,15 +2621,15 @@ func file_leasekeeper_v1_ledger_op_proto_init() {
 		(*LedgerCall_BalanceAt)(nil),
 		(*LedgerCall_Books)(nil),
 	}
-	file_leasekeeper_v1_ledger_op_proto_msgTypes[13].OneofWrappers = []any{}
-	file_leasekeeper_v1_ledger_op_proto_msgTypes[20].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_op_proto_msgTypes[14].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_op_proto_msgTypes[21].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_ledger_op_proto_rawDesc), len(file_leasekeeper_v1_ledger_op_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

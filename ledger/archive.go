@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	// roundIDs is the most IDs that one round moves, which takes about 20 MB of
-	// memory. Each round can cost the posts in flight a retry.
-	roundIDs = 100_000
+	// roundIDs is the most IDs that one round moves. Each round can cost the posts in flight a retry.
+	roundIDs = 20_000
+	// roundsAtOnce keep copies going while earlier rounds pause and purge. Together they take about 32 MB of memory.
+	roundsAtOnce = 8
 	// purgeWrites is how many batches of deletes are in flight.
 	purgeWrites = 64
 	// purgePause lets posters learn of a round before its purge could turn them away. With no
@@ -141,6 +142,16 @@ func (v move) all(ctx context.Context, spared int64) error {
 // ids moves the IDs of the entries up to last, and all but spared of the refused
 // ones. Those have no entry to be found by, so it goes through the IDs themselves.
 func (v move) ids(ctx context.Context, spared int64) error {
+	rounds, ctx := errgroup.WithContext(ctx)
+	rounds.SetLimit(roundsAtOnce)
+	err := v.eachRound(ctx, spared, func(records []*client.KeyValue) {
+		rounds.Go(func() error { return v.round(ctx, records) })
+	})
+	return cmp.Or(rounds.Wait(), err)
+}
+
+// eachRound gathers the records that ids moves, and calls start for each round of them.
+func (v move) eachRound(ctx context.Context, spared int64, start func([]*client.KeyValue)) error {
 	k := v.m.keys()
 	var round []*client.KeyValue
 	for page, err := range v.pages(ctx, k.ids(liveIDs, "", "")) {
@@ -159,17 +170,15 @@ func (v move) ids(ctx context.Context, spared int64) error {
 				round = append(round, &client.KeyValue{Key: slices.Clone(kv.Key), Value: slices.Clone(kv.Value), ModRevision: kv.ModRevision, Writer: kv.Writer})
 			}
 			if len(round) == roundIDs {
-				if err := v.round(ctx, round); err != nil {
-					return err
-				}
-				round = round[:0]
+				start(round)
+				round = nil
 			}
 		}
 	}
-	if len(round) == 0 {
-		return nil
+	if len(round) > 0 {
+		start(round)
 	}
-	return v.round(ctx, round)
+	return nil
 }
 
 // round copies records of IDs, takes the next round's number, and only then
@@ -216,13 +225,15 @@ func (v move) round(ctx context.Context, records []*client.KeyValue) error {
 	purges, ctx := errgroup.WithContext(ctx)
 	purges.SetLimit(purgeWrites)
 	for len(records) > 0 {
-		ops, cost := []client.Op{k.head().field(purgedField).Raise(round)}, 0
+		ops, cost, idBytes := []client.Op{k.head().field(purgedField).Raise(round)}, 0, 0
 		for ; len(records) > 0 && cost < writeCost; records = records[1:] {
 			ops, cost = append(ops, client.Delete(string(records[0].Key))), cost+keyCost+len(records[0].Key)
+			idBytes += len(records[0].Key) - len(k) - len(liveIDs)
 		}
 		v.pace.wait(cost)
 		purges.Go(func() error {
 			_, err := v.purge(ctx, revision, ops...)
+			v.pace.free(len(ops)-1, idBytes)
 			return err
 		})
 	}

@@ -84,5 +84,6 @@ func (p *part) deleteOriginals(ctx context.Context, revision int64) error {
 	}
 	span := client.Span{Start: string(p.originals[0].Key), End: string(p.originals[len(p.originals)-1].Key) + "\x00"}
 	_, err = p.purge(ctx, revision, client.DeleteRange(span), extend)
+	p.pace.free(len(p.originals), p.bytes)
 	return err
 }

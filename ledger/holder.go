@@ -176,6 +176,9 @@ func (s *submission) waveLength() int {
 
 // send answers a first part of wave, and clears the obstacle that stops the rest.
 func (s *submission) send(ctx context.Context, wave []submitted) error {
+	if len(wave) > 1 {
+		s.l.sweeps.paceOf(s.m).yield(ctx)
+	}
 	call := s.newCall()
 	if call.Upkeep.GetCopied() > 0 {
 		if s.ordered && s.began == nil {
@@ -319,7 +322,13 @@ func (s *submission) clear(ctx context.Context, posted *api.Posted, p submitted)
 }
 
 // lookInArchive answers those of posts whose IDs are in the archive, and returns the latest check on which that relied.
-func (s *submission) lookInArchive(ctx context.Context, posts []submitted) (checked int64, _ error) {
+func (s *submission) lookInArchive(ctx context.Context, posts []submitted) (checked int64, err error) {
+	var sifted checkpoint
+	if len(posts) > 1 { // None is then a hold.
+		if posts, sifted, err = s.l.siftByArchive(ctx, s.m, posts); err != nil || len(posts) == 0 {
+			return int64(sifted), err
+		}
+	}
 	checks := make([]checkpoint, len(posts))
 	look := func(i int) (err error) {
 		id := string(posts[i].Id)
@@ -336,14 +345,14 @@ func (s *submission) lookInArchive(ctx context.Context, posts []submitted) (chec
 	}
 	if len(posts) == 1 {
 		err := look(0)
-		return int64(checks[0]), err
+		return int64(max(sifted, checks[0])), err
 	}
 	looks := s.l.together()
 	for i := range posts {
 		looks.Go(func() error { return look(i) })
 	}
-	err := looks.Wait()
-	return int64(slices.Max(checks)), err
+	err = looks.Wait()
+	return int64(max(sifted, slices.Max(checks))), err
 }
 
 // repeat answers p from the record of its ID.

@@ -39,7 +39,7 @@ const (
 	// own, and ranges can split anywhere among them. '~' sorts after '}', which
 	// keeps them next to the live keys and in the merchant's region.
 	archiveEntries = "~e/"
-	archiveIDs     = "~id/"
+	archiveIDs     = account.ArchivedIDs
 	// stampedIDs has a second copy of each record that is archived after a recovery.
 	stampedIDs = "~stamped/" // + the ID in hexadecimal, and a stamp
 	// refusalLists have the refused IDs that have left the group.

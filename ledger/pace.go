@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // A sweep shares the merchant's holder with its posts and reads, which wait behind any burst of work. So
@@ -25,6 +26,9 @@ const (
 	gentlePace = 8 << 20
 	// smallPage is read without a pause in a node's other work. largePage is the most that one read returns.
 	smallPage, largePage = 128 << 10, 4 << 20
+	// While crowdedSteps of bytes wait, each request of many posts first waits for up to longestYield.
+	// On a holder with no CPU to spare, those would otherwise fill the group faster than any sweep can empty it.
+	crowdedSteps, longestYield = 12, 2 * time.Second
 )
 
 // pace spaces out the requests of a sweep. It is safe for concurrent use, and a nil pace sets no limit.
@@ -34,6 +38,9 @@ type pace struct {
 	// written is the latest known count of the merchant's bytes written, and moved is about how many
 	// of them have left the group.
 	written, moved atomic.Int64
+	// freed is about how many more have left it during the present pass.
+	freed atomic.Int64
+	ended atomic.Bool
 
 	mu sync.Mutex
 	// next is when the next write may be sent.
@@ -62,6 +69,24 @@ func (p *pace) wait(cost int) {
 	p.next = due.Add(time.Duration(float64(cost) / p.perSecond() * float64(time.Second)))
 	p.mu.Unlock()
 	time.Sleep(time.Until(due))
+}
+
+// free counts entries or records of IDs that have left the group, given the bytes of their IDs and data.
+func (p *pace) free(keys, bytes int) {
+	if p != nil {
+		p.freed.Add(int64(keys)*account.Size(0, 0)/2 + int64(bytes))
+	}
+}
+
+// yield returns once the sweep has made room in a crowded group, or has ended.
+func (p *pace) yield(ctx context.Context) {
+	const look = 10 * time.Millisecond
+	for waited := time.Duration(0); p != nil && waited < longestYield && ctx.Err() == nil; waited += look {
+		if p.ended.Load() || p.written.Load()-p.moved.Load()-p.freed.Load() < crowdedSteps*p.step {
+			return
+		}
+		time.Sleep(look)
+	}
 }
 
 // pageBytes returns how much to read next, if the last read took the given time. A distant sweeper

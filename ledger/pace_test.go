@@ -60,3 +60,25 @@ func TestADistantSweepKeepsUpWithLargeEntries(t *testing.T) {
 		check(t, l.Wait(t.Context()))
 	})
 }
+
+func TestManyPostsYieldOnlyToASweepThatIsFarBehind(t *testing.T) {
+	for name, c := range map[string]struct {
+		steps     int64
+		meanwhile func(*pace)
+		want      time.Duration
+	}{
+		"it keeps up":    {crowdedSteps - 1, func(*pace) {}, 0},
+		"it makes room":  {crowdedSteps, func(p *pace) { p.free(1, 0) }, time.Second},
+		"it ends":        {crowdedSteps, func(p *pace) { p.ended.Store(true) }, time.Second},
+		"it stays stuck": {crowdedSteps, func(*pace) {}, longestYield},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p, began := &pace{step: sweepStep}, time.Now()
+			p.written.Store(c.steps * sweepStep)
+			defer time.AfterFunc(time.Second-time.Millisecond, func() { c.meanwhile(p) }).Stop()
+			if p.yield(t.Context()); time.Since(began) != c.want {
+				t.Errorf("if %s, they wait for %v", name, time.Since(began))
+			}
+		})
+	}
+}

@@ -39,6 +39,8 @@ func Check(op *api.LedgerOp) error {
 			return fmt.Errorf("a read of entries needs a limit, and numbers from 0 to %d", MaxSeq)
 		}
 		return nil
+	case *api.LedgerOp_Archived:
+		return checkArchived(op.Account, call.Archived.GetIds())
 	case *api.LedgerOp_Whole:
 		return checkLegs(op.Account, call.Whole.GetTransfer())
 	case *api.LedgerOp_Leg:
@@ -55,7 +57,7 @@ func Writes(op *api.LedgerOp) bool {
 	case *api.LedgerCall_BalanceAt, *api.LedgerCall_State, *api.LedgerCall_Lookup, *api.LedgerCall_Older, *api.LedgerCall_Statement, *api.LedgerCall_Period:
 		return false
 	}
-	return op.GetBalance() == nil && op.GetEntries() == nil
+	return op.GetBalance() == nil && op.GetEntries() == nil && op.GetArchived() == nil
 }
 
 // MayTakeMore reports whether the node that is sent op may have to make further requests for it.

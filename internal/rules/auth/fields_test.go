@@ -26,7 +26,7 @@ var (
 		"Condition.value", "Put.value", "Pair.value", "RequestID.nonce", "Posting.id", "Posting.data", "LookupRequest.id", "StatementRequest.after",
 		"StatementRequest.from_date", "StatementRequest.to_date", "OpenAccountRequest.currency",
 		"LedgerTransferRequest.id", "LedgerTransferRequest.data", "LedgerHoldRequest.id", "CaptureRequest.hold", "VoidRequest.hold",
-		"Post.id", "Post.data", "AccountHint.currency", "TransferCall.id", "TransferCall.data", "TransferCall.hold", "LedgerCall.void", "LedgerCall.open", "LedgerCall.lookup",
+		"FindArchived.ids", "Post.id", "Post.data", "AccountHint.currency", "TransferCall.id", "TransferCall.data", "TransferCall.hold", "LedgerCall.void", "LedgerCall.open", "LedgerCall.lookup",
 		"LegOp.currency", "LegOp.hold", "LegOp.stopped",
 		"Posting.effective_date", "LedgerTransferRequest.effective_date", "BalanceRequest.at", "TrialBalanceRequest.at", "ClosePeriodRequest.date", "SetBooksRequest.zone",
 		// This only narrows a listing's prefix.

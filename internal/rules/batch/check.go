@@ -34,7 +34,7 @@ func (s Shape) In(span keys.Span) bool {
 }
 
 // Check returns the shape of req, or why it is invalid. It allocates only to
-// report an error.
+// report an error, or for a search of an account's archive.
 func Check(req *api.Request) (Shape, error) { return Current.Check(req) }
 
 // Check is the package's Check under the given rules.

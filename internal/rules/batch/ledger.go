@@ -18,7 +18,11 @@ func (c *checker) ledger(op *api.LedgerOp, space api.Space) error {
 	}
 	writes := account.Writes(op)
 	c.shape = Shape{Key: op.Account, Writes: writes, Grows: writes}
-	return account.Check(op)
+	err := account.Check(op)
+	if find := op.GetArchived(); find != nil && err == nil {
+		c.shape.Key = account.AppendArchivedID(nil, op, find.Ids[0])
+	}
+	return err
 }
 
 func (e *Evaluator) ledger(op *api.LedgerOp, out *api.OpResult) (err error) {
@@ -35,10 +39,29 @@ func (e *Evaluator) ledger(op *api.LedgerOp, out *api.OpResult) (err error) {
 		scan := api.Scan{Reverse: true, MaxKeys: call.Entries.Limit}
 		scan.Start, scan.End = account.EntrySpan((*accountGroup)(e).Room(2*len(op.Account)+64), op)
 		return e.scan(&scan, out)
+	case *api.LedgerOp_Archived:
+		return e.findArchived(op, out)
 	default:
 		return undo(api.Code_CODE_INVALID, "a whole call of the ledger cannot run as an ordinary batch")
 	}
 	return err
+}
+
+func (e *Evaluator) findArchived(op *api.LedgerOp, out *api.OpResult) error {
+	var key []byte
+	for i, id := range op.GetArchived().Ids {
+		if key = account.AppendArchivedID(key[:0], op, id); !e.bounds.Contains(key) {
+			break
+		}
+		record, err := e.data.view.Get(key)
+		if err != nil {
+			return err
+		}
+		if out.Number++; record.Exists() {
+			out.Known = append(out.Known, uint32(i))
+		}
+	}
+	return nil
 }
 
 func (e *Evaluator) instant() account.Instant {
