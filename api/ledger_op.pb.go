@@ -606,7 +606,9 @@ type ReadEntries struct {
 	First int64                  `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
 	Last  int64                  `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	// At least 1.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// The values may end where the callers' data begins.
+	WithoutData   bool `protobuf:"varint,4,opt,name=without_data,json=withoutData,proto3" json:"without_data,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -660,6 +662,13 @@ func (x *ReadEntries) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ReadEntries) GetWithoutData() bool {
+	if x != nil {
+		return x.WithoutData
+	}
+	return false
 }
 
 // Posts gives each post in turn its first answer, or finds the one that it has, until one meets an obstacle.
@@ -2318,11 +2327,12 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x04call\"\r\n" +
 	"\vReadBalance\" \n" +
 	"\fFindArchived\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\fR\x03ids\"M\n" +
+	"\x03ids\x18\x01 \x03(\fR\x03ids\"p\n" +
 	"\vReadEntries\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x03R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x8c\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n" +
+	"\fwithout_data\x18\x04 \x01(\bR\vwithoutData\"\x8c\x01\n" +
 	"\x05Posts\x12*\n" +
 	"\x05posts\x18\x01 \x03(\v2\x14.leasekeeper.v1.PostR\x05posts\x12.\n" +
 	"\x06upkeep\x18\x02 \x01(\v2\x16.leasekeeper.v1.UpkeepR\x06upkeep\x12'\n" +

@@ -30,6 +30,17 @@ func (l *Ledger) ListWithin(ctx context.Context, m Merchant, limit, maxBytes int
 	return list.readOlder(ctx)
 }
 
+// ListWithoutData is List with no Data in the entries. The holder sends none of it, except from the archive.
+func (l *Ledger) ListWithoutData(ctx context.Context, m Merchant, limit int) ([]Entry, error) {
+	if err := m.checkList(limit); err != nil {
+		return nil, err
+	}
+	// The cache and the shared reads have whole entries.
+	list := l.newListing(m, limit, math.MaxInt)
+	list.withoutData, list.moreInGroup = true, true
+	return list.readOlder(ctx)
+}
+
 func (m Merchant) checkList(limit int) error {
 	if limit < 1 || limit > MaxList {
 		return fmt.Errorf("%w: a list has 1 to %d entries, not %d", ErrInvalid, MaxList, limit)
@@ -63,6 +74,8 @@ type listing struct {
 	moreInGroup bool
 	// readOnly means that nobody will change the entries, so they may share memory with the cache and with other lists.
 	readOnly bool
+	// withoutData means that the entries' data is dropped.
+	withoutData bool
 }
 
 func (l *Ledger) newListing(m Merchant, limit, maxBytes int) *listing {
@@ -96,7 +109,7 @@ func (list *listing) readLive(ctx context.Context, first, last int64) (*client.O
 
 // operation asks the holder for what readLive reads.
 func (list *listing) operation(first, last int64) *api.LedgerOp {
-	read := &api.ReadEntries{First: first, Last: last, Limit: uint32(list.rest().MaxKeys)}
+	read := &api.ReadEntries{First: first, Last: last, Limit: uint32(list.rest().MaxKeys), WithoutData: list.withoutData}
 	return &api.LedgerOp{Call: &api.LedgerOp_Entries{Entries: read}}
 }
 
@@ -197,6 +210,9 @@ func (list *listing) addCached(run cachedRun) {
 }
 
 func (list *listing) add(e Entry) {
+	if list.withoutData {
+		e.Data = nil
+	}
 	list.entries, list.next = append(list.entries, e), e.Seq-1
 	list.bytesLeft -= len(e.ID) + len(e.Data)
 }

@@ -156,12 +156,15 @@ func (s *Service) Balance(ctx context.Context, req *api.BalanceRequest) (*api.Ba
 // List is ledger.List, cut to one page.
 func (s *Service) List(ctx context.Context, req *api.ListRequest) (*api.ListResponse, error) {
 	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.ListResponse, error) {
-		entries, err := s.books.ListWithin(ctx, m, int(req.Limit), pageBytes)
+		var entries []ledger.Entry
+		var err error
+		if req.WithoutData {
+			entries, err = s.books.ListWithoutData(ctx, m, int(req.Limit))
+		} else {
+			entries, err = s.books.ListWithin(ctx, m, int(req.Limit), pageBytes)
+		}
 		resp := new(api.ListResponse)
 		for _, e := range entries {
-			if req.WithoutData {
-				e.Data = nil
-			}
 			resp.Entries = append(resp.Entries, entry(e))
 			resp.Truncated = len(entries) < int(req.Limit) && e.Seq > 1
 		}

@@ -28,6 +28,9 @@ func TestTheLedgerIsServedAsJSON(t *testing.T) {
 		{method: "Post", body: shop, status: 400, name: "invalid"},
 		{method: "Post", status: 400, name: "invalid"},
 		{method: "Steal", body: theft, status: 404},
+		{method: "Post", body: `{"merchant":{"region":"east","number":7},"posting":{"id":"d","data":"c2VjcmV0"}}`, status: 200},
+		{method: "List", body: `{"merchant":{"region":"east","number":7},"limit":1}`, status: 200, reply: `"data":"c2VjcmV0"`},
+		{method: "List", body: `{"merchant":{"region":"east","number":7},"limit":1,"without_data":true}`, status: 200, reply: `"data":""`},
 
 		{method: "Post", body: theft, header: [2]string{"Content-Type", "text/plain"}, status: 415},
 		{method: "Post", body: theft, header: [2]string{"Origin", "https://elsewhere.example"}, status: 403},

@@ -59,13 +59,21 @@ func TestAGoProgramKeepsBooksWithNoRightToKeys(t *testing.T) {
 	expect("the account", value(books.Account(ctx, buyer)), ledger.Account{Currency: "EUR", Balance: 31, Entries: 5})
 	expect("a lookup", value(books.Lookup(ctx, buyer, "p2\xff")), value(operator.Lookup(ctx, buyer, "p2\xff")))
 	expect("a list", value(books.List(ctx, buyer, 10)), value(operator.List(ctx, buyer, 10)))
+	value(books.Transfer(ctx, ledger.Transfer{ID: "t4", Data: []byte("a note"), Legs: payment("", shop).Legs}))
+	for _, m := range []ledger.Merchant{buyer, shop} {
+		whole := value(books.List(ctx, m, 10))
+		for i := range whole {
+			whole[i].Data = nil
+		}
+		expect("a list without data", value(books.ListWithoutData(ctx, m, 10)), whole)
+	}
 	var ours, theirs ledger.Bookmark
 	for l, mark := range map[*ledger.Ledger]*ledger.Bookmark{books: &ours, operator: &theirs} {
 		for _, err := range l.EntriesAfter(ctx, buyer, mark, math.MaxInt64) {
 			must(t, err)
 		}
 	}
-	expect("the statement's last entry", ours.Last, 5)
+	expect("the statement's last entry", ours.Last, 6)
 	expect("its bookmark", ours, theirs)
 
 	expect("a balance that it may only read", value(books.Balance(ctx, far)), 0)

@@ -38,7 +38,11 @@ func (e *Evaluator) ledger(op *api.LedgerOp, out *api.OpResult) (err error) {
 	case *api.LedgerOp_Entries:
 		scan := api.Scan{Reverse: true, MaxKeys: call.Entries.Limit}
 		scan.Start, scan.End = account.EntrySpan((*accountGroup)(e).Room(2*len(op.Account)+64), op)
-		return e.scan(&scan, out)
+		if err = e.scan(&scan, out); call.Entries.WithoutData {
+			for _, kv := range out.Kvs {
+				kv.Value = account.WithoutData(kv.Value)
+			}
+		}
 	case *api.LedgerOp_Archived:
 		return e.findArchived(op, out)
 	default:
