@@ -37,6 +37,12 @@ Data keys are never dropped from the ring. A walk of the directory can miss a fi
 
 A backup leaves the machine, and is written once, so it gets GCM. Restores read pieces from the middle of large files, so each chunk of 64 KiB stands alone, with its own salt, and no second request fetches a header. A reader with a key refuses what is not encrypted, or anyone who could write to the bucket could swap a backup in. The sorted log of a point-in-time restore lies in a temporary folder, under a key that only that process has.
 
+## What it costs
+
+**It misses 5% on `night`, and is about at it on `day`.** Five nodes had 0.9 GB each, with `--cache 6MiB --memtable 1MiB`, as a model of full stores. In profiles of three of them for 15 s, on a busy machine, the package took 7.5, 7.4 and 5.9% of the CPU under `night` at 4,000 a second, and 5.8, 3.7 and 5.2% under `day` at 12,000. Under `day`, two thirds of that is the standard library's AES loop itself, and compactions ask for about two fifths. So what would help is fewer bytes read and compacted.
+
+Alternating runs on a quiet machine could not show a difference of that size. With 150 entries for each of 4,500 merchants, a request of `night` at 16,000 a second cost 365, 407 and 443 µs without a key, and 452, 450 and 330 with one. One of `day` at 45,000 cost 149, 177 and 174, against 191, 174 and 137. The cores were nearly full, and `day` was held in one run without a key and in two with one.
+
 ## A wrong guess
 
 The ring was first read before the node opened its ports. A node on a stalled disk then answered no probe, which `TestANodeAnswersWhileItsDiskAndLogAreStalled` caught.
