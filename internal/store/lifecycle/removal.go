@@ -165,8 +165,11 @@ func (s *Service) takeRemnants(desc *ranges.Descriptor, wanted func(*state.Remna
 	}
 	s.Leftovers.Remnants = append(s.Leftovers.Remnants, made...)
 	for _, m := range gone {
-		// A range keeps its first key. So this one was split off in an older epoch alone, and no proof will ever name it.
-		if was := m.State.Desc; was.ID != desc.ID && was.RecoveryEpoch() < desc.RecoveryEpoch() && desc.Span.Contains(was.Span.Start) {
+		// A range keeps its first key, and an ancestor that still has it is of an earlier generation. So this one
+		// was split off only in an older epoch, or only in a fenced replica's log, and no proof will ever name it.
+		was := m.State.Desc
+		later := desc.RecoveryEpoch() > was.RecoveryEpoch() || desc.Generation >= was.Generation && !stopped(&m)
+		if was.ID != desc.ID && later && desc.Span.Contains(was.Span.Start) {
 			s.collectLogs(desc, s.Leftovers.logsOf(was.ID))
 		}
 	}
