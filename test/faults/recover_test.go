@@ -407,13 +407,16 @@ func TestARangeThatIsDamagedOnEveryReplicaLosesOnlyThoseKeys(t *testing.T) {
 	written := c.writeEverywhere(t, "sound")
 	const doomed, before, after = "east/{00000040}/doomed", "east/{00000020}/padding", "east/{00000060}/padding"
 	kv, values := c.connect(t), map[string][]byte{}
-	for _, key := range []string{before, doomed, after} {
+	// These are in the doomed key's group, and in other blocks.
+	const beside, unsaved = "east/{00000040}/padding", "east/{00000040}/unsaved"
+	for _, key := range []string{before, doomed, beside, after} {
 		values[key] = make([]byte, 64<<10)
 		rand.Read(values[key])
 		check(t, kv.Put(c.ctx, key, values[key]))
 	}
 	saved := t.TempDir()
 	must(c.runCLI("backup", saved))(t)
+	must(c.runCLI("put", unsaved, "after the backup"))(t)
 	// Followers apply a write only once a later entry tells them of its commit.
 	must(c.runCLI("put", "east/{00000070}/later", ""))(t)
 	c.letFollowersHear(t)
@@ -455,9 +458,17 @@ func TestARangeThatIsDamagedOnEveryReplicaLosesOnlyThoseKeys(t *testing.T) {
 	if _, err := kv.Get(c.ctx, doomed); !errors.Is(err, client.ErrKeysLost) {
 		t.Errorf("reading the damaged key gave %v", err)
 	}
-	must(c.runCLI("lost", "restore", saved, "--survivors", filepath.Join(t.TempDir(), "survivors"), "--confirm"))(t)
-	if !bytes.Equal(must(kv.Get(c.ctx, doomed))(t).Value, values[doomed]) {
-		t.Errorf("%s was not restored", doomed)
+	must(kv.Get(c.ctx, unsaved))(t)
+	c.expectRefused(t, "add --survivors", "lost", "restore", saved, "--confirm")
+	survivors := filepath.Join(t.TempDir(), "survivors")
+	must(c.runCLI("lost", "restore", saved, "--survivors", survivors, "--confirm"))(t)
+	for _, key := range []string{doomed, beside} {
+		if !bytes.Equal(must(kv.Get(c.ctx, key))(t).Value, values[key]) {
+			t.Errorf("%s was not restored", key)
+		}
+	}
+	if _, err := kv.Get(c.ctx, unsaved); !errors.Is(err, client.ErrNotFound) || !bytes.Contains(must(os.ReadFile(survivors))(t), []byte("after the backup")) {
+		t.Errorf("a write from after the backup is not in the file, or reads with %v", err)
 	}
 	c.awaitCheck(t)
 }

@@ -129,7 +129,9 @@ func TakeSurvivors(ctx context.Context, lost *keys.Set, save func([]*api.KeyValu
 			if err != nil {
 				return fmt.Errorf("the surviving keys in %v: %w", span, err)
 			}
-			req.Kvs = resp.Survivors
+			if req.Kvs = resp.Survivors; len(req.Kvs) > 0 {
+				req.Loss.Start = req.Kvs[0].Key // Or each step would read past all that the earlier ones have deleted.
+			}
 			for _, kv := range req.Kvs {
 				kv.Value = nil
 			}
