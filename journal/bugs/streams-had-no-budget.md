@@ -16,5 +16,6 @@ A later test, by a model, saw slow uploads refused after 1.1 s with the name of 
 
 **Unread streams.** gRPC takes up to a stream's window of 4 MiB while the node is not reading that stream, and renews the connection's window at once. It has no hook by which to count those bytes. A smaller window would slow every far client, and a limit on streams for each connection would only take more connections. So the node now counts an upper bound. A stream that four reviews in a row find outside a read is charged all that its connection has received since it last waited, less its own messages, up to a window. A connection whose charge has no room in 512 MiB is closed, since ending one stream frees nothing while its caller does not read.
 A timer that each read resets was dropped on paper, because a caller that lets one small message through each second would escape it. What arrives in the first second is not counted, and is bounded only by the network. `TestStreamsThatAreNotBeingReadShareALimit` shows the limit.
+The first version charged each stream all of its connection's bytes, and closed a connection of 600 streams when it had sent only 35 MiB. An honest client whose watches waited out an outage could have met that, so a connection now counts for no more than it has sent.
 
 **Also open.** Only a caller that has all but stalled is cut off. Three that move 32 KiB a second can hold 63 parts in 64 of a budget, and a fourth is then refused. [A limit on age](../quotas.md#the-choices) would have slow callers cut each other off for ever. That is `slow-callers-hold-memory`, which `TestOnlyCallersThatHaveStalledGiveWayToAPromptOne` shows.

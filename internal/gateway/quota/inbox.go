@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/net/rpc/pace"
 )
 
 const (
@@ -23,8 +24,9 @@ const (
 // Inbox is a node's memory for the messages that package admission does not count as they arrive.
 // Each counts from before it is read until the node has done with it.
 type Inbox struct {
-	bytes, waiting, unread *Quota
-	laggards               Laggards
+	bytes, waiting *Quota
+	unread         unreads
+	laggards       Laggards
 }
 
 // NewInbox returns an empty Inbox.
@@ -32,7 +34,7 @@ func NewInbox() *Inbox {
 	bytes := New(inboxBytes, fmt.Sprintf("%d MiB for streamed requests", inboxBytes>>20))
 	waiting := New(maxWaiting, fmt.Sprintf("%d streamed requests that wait for memory", maxWaiting))
 	unread := New(unreadBytes, fmt.Sprintf("%d MiB for streams that it is not reading", unreadBytes>>20))
-	return &Inbox{bytes: bytes, waiting: waiting, unread: unread, laggards: Laggards{Short: bytes.Short, Grace: StallTime}}
+	return &Inbox{bytes: bytes, waiting: waiting, unread: unreads{quota: unread, conns: map[*pace.Conn]*unreadConn{}}, laggards: Laggards{Short: bytes.Short, Grace: StallTime}}
 }
 
 // Admit waits for room for a message of the call with the given context. Its error is a status.
@@ -56,8 +58,7 @@ func (in *Inbox) ServerOption() grpc.ServerOption {
 		r := &reader{inbox: in, call: stream.Context(), single: !info.IsClientStream}
 		defer r.end()
 		if info.IsClientStream {
-			link, _ := LinksOf(r.call)
-			r.unread = newUnread(link, in.unread.Open(CallerOf(r.call)))
+			r.unread = in.unread.follow(r.call)
 			defer r.unread.end()
 		}
 		return next(srv, readStream{stream, r})

@@ -1,11 +1,13 @@
 package quota
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/net/rpc/pace"
 )
 
 const (
@@ -15,35 +17,87 @@ const (
 	unreadReviews = 4
 )
 
-// unread counts what gRPC may have buffered for one stream whose handler does not keep up with it. gRPC takes a
-// window's worth unasked, and does not say how much. So this counts all that the connection has received since
-// the stream was last found waiting, less the stream's own messages, and cuts the connection if that has no room.
+// unreads counts what gRPC may have buffered for streams whose handlers do not keep up with them, and cuts a
+// connection for which that has no room. gRPC takes a window's worth for each stream unasked, and does not say
+// how much. But it cannot have more than the connection has received since the stream last had to wait.
+type unreads struct {
+	quota *Quota
+
+	mu    sync.Mutex
+	conns map[*pace.Conn]*unreadConn
+}
+
+// unreadConn is a connection with streams that are behind.
+type unreadConn struct {
+	claim   *Claim
+	streams int
+	// sum adds up their bounds, and since is the least of their own.
+	sum, since int64
+}
+
+// unread follows one stream.
 type unread struct {
-	link  Link
-	claim *Claim
+	all    *unreads
+	conn   *pace.Conn
+	caller Caller
 	// waiting means that the handler has had every message, or that Inbox.waiting counts the stream.
 	waiting atomic.Bool
-	// read adds up the messages so far.
+	// read adds up the messages after since.
 	read atomic.Int64
 
 	mu sync.Mutex
-	// reviews is nil while the stream is waiting or has ended.
+	// reviews is nil while the stream is waiting.
 	reviews *time.Timer
 	ended   bool
 	behind  int
-	// others is what the link had moved beside the stream's messages, when the stream was last found waiting.
-	others int64
+	// since is what the connection had received when the stream began, or was last found waiting.
+	since int64
+	// bound is its part of its connection's sum, once counted is set.
+	bound   int64
+	counted bool
 }
 
-// newUnread returns nil for a connection that cannot be measured.
-func newUnread(link Link, claim *Claim) *unread {
-	if link.Moved == nil {
+// follow returns nil for a connection that cannot be measured.
+func (all *unreads) follow(call context.Context) *unread {
+	conn := pace.ConnOf(call)
+	if conn == nil {
 		return nil
 	}
-	// The first window may have come with the call.
-	u := &unread{link: link, claim: claim, others: max(link.Moved()-rpc.StreamWindow, 0)}
+	u := &unread{all: all, conn: conn, caller: CallerOf(call), since: conn.Received.Load()}
 	u.took(0)
 	return u
+}
+
+// count gives a stream its latest bound, and reports whether there is room. It needs the stream's lock, as forget does.
+func (all *unreads) count(u *unread) bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	c, received := all.conns[u.conn], u.conn.Received.Load()
+	if c == nil {
+		c = &unreadConn{claim: all.quota.Open(u.caller), since: received}
+		all.conns[u.conn] = c
+	}
+	if !u.counted {
+		u.counted, c.since = true, min(c.since, u.since)
+		c.streams++
+	}
+	bound := min(max(received-u.since-u.read.Load(), 0), rpc.StreamWindow)
+	c.sum, u.bound = c.sum+bound-u.bound, bound
+	return c.claim.Resize(int(min(c.sum, received-c.since))) == nil
+}
+
+func (all *unreads) forget(u *unread) {
+	if !u.counted {
+		return
+	}
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	c := all.conns[u.conn]
+	c.sum, u.bound, u.counted = c.sum-u.bound, 0, false
+	if c.streams--; c.streams == 0 {
+		c.claim.Release()
+		delete(all.conns, u.conn)
+	}
 }
 
 // asks precedes each read.
@@ -73,13 +127,13 @@ func (u *unread) review() {
 		return
 	}
 	if u.waiting.Load() {
-		u.reviews, u.behind, u.others = nil, 0, u.link.Moved()-u.read.Load()
-		u.claim.Release()
+		u.reviews, u.behind, u.since = nil, 0, u.conn.Received.Load()
+		u.read.Store(0)
+		u.all.forget(u)
 		return
 	}
-	buffered := min(max(u.link.Moved()-u.others-u.read.Load(), 0), rpc.StreamWindow)
-	if u.behind++; u.behind >= unreadReviews && u.claim.Resize(int(buffered)) != nil {
-		u.link.Cut()
+	if u.behind++; u.behind >= unreadReviews && !u.all.count(u) {
+		u.conn.Close()
 	}
 	u.reviews.Reset(reviewEvery)
 }
@@ -93,5 +147,5 @@ func (u *unread) end() {
 	if u.ended = true; u.reviews != nil {
 		u.reviews.Stop()
 	}
-	u.claim.Release()
+	u.all.forget(u)
 }

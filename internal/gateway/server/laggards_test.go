@@ -183,14 +183,14 @@ func TestACallerThatReadsNoResultsGivesWay(t *testing.T) {
 }
 
 func TestStreamsThatAreNotBeingReadShareALimit(t *testing.T) {
-	// A caller's share is 96 full windows.
+	// A caller's share is 96 full windows. The node cannot tell whose bytes it has received,
+	// so a stream that is read carries them here, and the test holds no memory.
 	for _, c := range []struct {
-		streams, each int
-		cut           bool
-	}{{90, 4 << 20, false}, {100, 4 << 20, true}, {200, 1 << 10, false}} {
+		streams, mib int
+		cut          bool
+	}{{90, 400, false}, {100, 400, true}, {200, 20, false}} {
 		synctest.Test(t, func(t *testing.T) {
-			m := serveInMemory(t)
-			conn := m.dial(1 << 30)
+			conn := serveInMemory(t).dial(1 << 30)
 			prompt := must(api.NewKVClient(conn).Stream(t.Context()))
 			var ended atomic.Bool
 			for range c.streams {
@@ -201,11 +201,14 @@ func TestStreamsThatAreNotBeingReadShareALimit(t *testing.T) {
 					ended.Store(err != nil)
 				}()
 			}
-			// A stream that is read carries those bytes here, since the node cannot tell whose they are.
-			must(0, prompt.Send(&api.Requests{Requests: []*api.Request{putOf(c.each)}}))
-			must(prompt.Recv())
+			synctest.Wait()
+			large := &api.Requests{Requests: []*api.Request{putOf(1 << 20)}}
+			for range c.mib {
+				must(0, prompt.Send(large))
+				must(prompt.Recv())
+			}
 			if time.Sleep(2 * time.Second); ended.Load() != c.cut {
-				t.Errorf("%d streams that may each have %d bytes were cut: %t", c.streams, c.each, !c.cut)
+				t.Errorf("%d streams that may have %d MiB were cut: %t", c.streams, c.mib, !c.cut)
 			}
 		})
 	}
