@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store/repair"
@@ -91,5 +92,35 @@ func TestALeaderWhosePeersFallSilentDoesNotVouchForItself(t *testing.T) {
 	}
 	if !changed.Replicas.Get(theRange).Damaged() {
 		t.Error("its change was never found")
+	}
+}
+
+// snapshotCounter is a node's network, on which every snapshot fails.
+type snapshotCounter struct {
+	*node
+	sent *int
+}
+
+func (n snapshotCounter) SendSnapshot(to ranges.NodeID, snap *state.Snapshot, done func(error)) {
+	*n.sent++
+	n.node.SendSnapshot(to, snap, done)
+}
+
+// Neither has a checksum to give, and neither will have one until it is sent a snapshot.
+func TestALeaderFillsTwoVotersThatBothLackTheirReplicas(t *testing.T) {
+	c, holder := newCluster(t, voters(5)...)
+	others, sent := c.others(holder), 0
+	c.advance(time.Second)
+	for _, empty := range others[:2] {
+		empty.loseReplica()
+	}
+	c.result(holder.write("k", "v"))
+	for _, dead := range others[2:] {
+		dead.muted, dead.deaf = true, true
+	}
+	c.advance(time.Second)
+	holder.loop.Network = snapshotCounter{holder, &sent}
+	if c.advance(3 * time.Second); holder.Replicas.Get(theRange).LeaderState == nil || sent == 0 {
+		t.Errorf("it sent %d snapshots, and leads: %t", sent, holder.Replicas.Get(theRange).LeaderState != nil)
 	}
 }

@@ -67,7 +67,7 @@ type comparison struct {
 	leaderState *replicas.LeaderState
 	at          replica.Position
 	own         *summing
-	// behind has the followers that were still to be sent at, and so may soon have a checksum to give.
+	// behind has the followers whose having no checksum shows nothing, since they may soon have one.
 	behind []ranges.ReplicaID
 	// answers has this replica's first.
 	answers []answer
@@ -88,13 +88,6 @@ func (r *Upkeep) compare(c comparison, with []ranges.Replica) {
 	for _, member := range with {
 		if member.ID != r.Self {
 			c.answers = append(c.answers, answer{replica: member})
-		}
-	}
-	if c.leaderState != nil {
-		for _, f := range r.FollowerStates() {
-			if f.Match < c.at.Index && !f.NeedsSnapshot {
-				c.behind = append(c.behind, f.Replica)
-			}
 		}
 	}
 	r.service.comparisons = append(r.service.comparisons, &c)
@@ -259,7 +252,16 @@ func (r *Upkeep) confirmCopy(target ranges.ReplicaID, done func(*state.Snapshot,
 		return member.ID == r.Self || member.ID == target
 	})
 	withAll := func(brief bool) {
-		r.compare(comparison{brief: brief, lasting: true, done: func(c *comparison, err error) {
+		// A snapshot cannot wait for those that are behind. They may have no replica, and wait for one too.
+		var behind []ranges.ReplicaID
+		if target == 0 && r.LeaderState != nil {
+			for _, f := range r.FollowerStates() {
+				if f.Match < r.Group.Committed().Index && !f.NeedsSnapshot {
+					behind = append(behind, f.Replica)
+				}
+			}
+		}
+		r.compare(comparison{brief: brief, lasting: true, behind: behind, done: func(c *comparison, err error) {
 			switch {
 			case err != nil:
 				done(nil, err)
