@@ -75,3 +75,13 @@ Each of these made the marked test of `watch-from-a-wide-list` pass, and was tak
 | Give a list the revision of its busiest range | The header was 12 while the idle range was at 2, so a watch there would skip ten revisions. `TestAListAcrossRangesHasARevisionThatSkipsNoEvent` failed |
 
 A proof that no watched key has changed needs a record of deletes that outlasts the history, and the store keeps none. `quiet-watch-is-compacted` lacks the same record.
+
+## The smallest record that would do
+
+These were weighed on paper, and not built.
+
+For the quiet watch, one number in each range would be enough: the revision of its latest delete. If that is below the watch's start, a read of the span shows every event that it has missed, or that there is none.
+It needs a flag in each logged write, a new part of the stored progress, and a field in each read's response. It is sound only if every holder sets the flag from the moment that any has, including one that has yet to hear that the upgrade is final. A path that forgot it would turn a needless error into a delete that is missed in silence.
+It does nothing for a wide list, whose keys are all newer than its header.
+
+Two ways need no record, and both break what clients see. A delete could raise the revision by two, so that no header is ever a delete's revision, but a read after a delete would then differ from etcd's. Or etcd's revisions could be doubled, with odd ones for headers, but programs have stored the present ones.
