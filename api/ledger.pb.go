@@ -1841,7 +1841,9 @@ type OpenAccountRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
 	// Three capital letters, such as EUR.
-	Currency      string `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
+	Currency string `protobuf:"bytes,2,opt,name=currency,proto3" json:"currency,omitempty"`
+	// The least that any debit or hold may leave available. It may raise the account's stored floor, but not lower it.
+	Floor         *int64 `protobuf:"varint,20,opt,name=floor,proto3,oneof" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1890,6 +1892,65 @@ func (x *OpenAccountRequest) GetCurrency() string {
 	return ""
 }
 
+func (x *OpenAccountRequest) GetFloor() int64 {
+	if x != nil && x.Floor != nil {
+		return *x.Floor
+	}
+	return 0
+}
+
+type LowerFloorRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Merchant      *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
+	Floor         int64                  `protobuf:"varint,2,opt,name=floor,proto3" json:"floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LowerFloorRequest) Reset() {
+	*x = LowerFloorRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LowerFloorRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LowerFloorRequest) ProtoMessage() {}
+
+func (x *LowerFloorRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LowerFloorRequest.ProtoReflect.Descriptor instead.
+func (*LowerFloorRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *LowerFloorRequest) GetMerchant() *Merchant {
+	if x != nil {
+		return x.Merchant
+	}
+	return nil
+}
+
+func (x *LowerFloorRequest) GetFloor() int64 {
+	if x != nil {
+		return x.Floor
+	}
+	return 0
+}
+
 type AccountRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Merchant      *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
@@ -1899,7 +1960,7 @@ type AccountRequest struct {
 
 func (x *AccountRequest) Reset() {
 	*x = AccountRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[24]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1911,7 +1972,7 @@ func (x *AccountRequest) String() string {
 func (*AccountRequest) ProtoMessage() {}
 
 func (x *AccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[24]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1924,7 +1985,7 @@ func (x *AccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRequest.ProtoReflect.Descriptor instead.
 func (*AccountRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AccountRequest) GetMerchant() *Merchant {
@@ -1944,15 +2005,17 @@ type Account struct {
 	// The number of the latest entry.
 	Entries int64 `protobuf:"varint,4,opt,name=entries,proto3" json:"entries,omitempty"`
 	// The sum of the open holds, and the balance less that.
-	Held          int64 `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
-	Available     int64 `protobuf:"varint,6,opt,name=available,proto3" json:"available,omitempty"`
+	Held          int64  `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
+	Available     int64  `protobuf:"varint,6,opt,name=available,proto3" json:"available,omitempty"`
+	Floor         *int64 `protobuf:"varint,20,opt,name=floor,proto3,oneof" json:"floor,omitempty"`
+	Frozen        bool   `protobuf:"varint,21,opt,name=frozen,proto3" json:"frozen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[25]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2027,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[25]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2040,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Account) GetCurrency() string {
@@ -2022,6 +2085,20 @@ func (x *Account) GetAvailable() int64 {
 	return 0
 }
 
+func (x *Account) GetFloor() int64 {
+	if x != nil && x.Floor != nil {
+		return *x.Floor
+	}
+	return 0
+}
+
+func (x *Account) GetFrozen() bool {
+	if x != nil {
+		return x.Frozen
+	}
+	return false
+}
+
 type LedgerHoldRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
@@ -2039,7 +2116,7 @@ type LedgerHoldRequest struct {
 
 func (x *LedgerHoldRequest) Reset() {
 	*x = LedgerHoldRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2051,7 +2128,7 @@ func (x *LedgerHoldRequest) String() string {
 func (*LedgerHoldRequest) ProtoMessage() {}
 
 func (x *LedgerHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2064,7 +2141,7 @@ func (x *LedgerHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerHoldRequest.ProtoReflect.Descriptor instead.
 func (*LedgerHoldRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *LedgerHoldRequest) GetMerchant() *Merchant {
@@ -2116,7 +2193,7 @@ type LedgerHoldResponse struct {
 
 func (x *LedgerHoldResponse) Reset() {
 	*x = LedgerHoldResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2205,7 @@ func (x *LedgerHoldResponse) String() string {
 func (*LedgerHoldResponse) ProtoMessage() {}
 
 func (x *LedgerHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2218,7 @@ func (x *LedgerHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerHoldResponse.ProtoReflect.Descriptor instead.
 func (*LedgerHoldResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LedgerHoldResponse) GetState() string {
@@ -2178,7 +2255,7 @@ type CaptureRequest struct {
 
 func (x *CaptureRequest) Reset() {
 	*x = CaptureRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2267,7 @@ func (x *CaptureRequest) String() string {
 func (*CaptureRequest) ProtoMessage() {}
 
 func (x *CaptureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2280,7 @@ func (x *CaptureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureRequest.ProtoReflect.Descriptor instead.
 func (*CaptureRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CaptureRequest) GetMerchant() *Merchant {
@@ -2238,7 +2315,7 @@ type VoidRequest struct {
 
 func (x *VoidRequest) Reset() {
 	*x = VoidRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[29]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2250,7 +2327,7 @@ func (x *VoidRequest) String() string {
 func (*VoidRequest) ProtoMessage() {}
 
 func (x *VoidRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[29]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2263,7 +2340,7 @@ func (x *VoidRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidRequest.ProtoReflect.Descriptor instead.
 func (*VoidRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VoidRequest) GetMerchant() *Merchant {
@@ -2288,7 +2365,7 @@ type VoidResponse struct {
 
 func (x *VoidResponse) Reset() {
 	*x = VoidResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[30]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2300,7 +2377,7 @@ func (x *VoidResponse) String() string {
 func (*VoidResponse) ProtoMessage() {}
 
 func (x *VoidResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[30]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2313,7 +2390,7 @@ func (x *VoidResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidResponse.ProtoReflect.Descriptor instead.
 func (*VoidResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 type TrialBalanceRequest struct {
@@ -2328,7 +2405,7 @@ type TrialBalanceRequest struct {
 
 func (x *TrialBalanceRequest) Reset() {
 	*x = TrialBalanceRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[31]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2417,7 @@ func (x *TrialBalanceRequest) String() string {
 func (*TrialBalanceRequest) ProtoMessage() {}
 
 func (x *TrialBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[31]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2430,7 @@ func (x *TrialBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialBalanceRequest.ProtoReflect.Descriptor instead.
 func (*TrialBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TrialBalanceRequest) GetPrefix() string {
@@ -2383,7 +2460,7 @@ type TrialBalanceResponse struct {
 
 func (x *TrialBalanceResponse) Reset() {
 	*x = TrialBalanceResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[32]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2472,7 @@ func (x *TrialBalanceResponse) String() string {
 func (*TrialBalanceResponse) ProtoMessage() {}
 
 func (x *TrialBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[32]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2485,7 @@ func (x *TrialBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialBalanceResponse.ProtoReflect.Descriptor instead.
 func (*TrialBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TrialBalanceResponse) GetTotals() map[string]string {
@@ -2451,7 +2528,7 @@ type LedgerFeedRequest struct {
 
 func (x *LedgerFeedRequest) Reset() {
 	*x = LedgerFeedRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[33]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2463,7 +2540,7 @@ func (x *LedgerFeedRequest) String() string {
 func (*LedgerFeedRequest) ProtoMessage() {}
 
 func (x *LedgerFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[33]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2476,7 +2553,7 @@ func (x *LedgerFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFeedRequest.ProtoReflect.Descriptor instead.
 func (*LedgerFeedRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LedgerFeedRequest) GetPrefix() string {
@@ -2529,7 +2606,7 @@ type LedgerFeedResponse struct {
 
 func (x *LedgerFeedResponse) Reset() {
 	*x = LedgerFeedResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[34]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2541,7 +2618,7 @@ func (x *LedgerFeedResponse) String() string {
 func (*LedgerFeedResponse) ProtoMessage() {}
 
 func (x *LedgerFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[34]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2554,7 +2631,7 @@ func (x *LedgerFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFeedResponse.ProtoReflect.Descriptor instead.
 func (*LedgerFeedResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *LedgerFeedResponse) GetEntries() []*PostedEntry {
@@ -2590,7 +2667,7 @@ type PostedEntry struct {
 
 func (x *PostedEntry) Reset() {
 	*x = PostedEntry{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[35]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2602,7 +2679,7 @@ func (x *PostedEntry) String() string {
 func (*PostedEntry) ProtoMessage() {}
 
 func (x *PostedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[35]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2615,7 +2692,7 @@ func (x *PostedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostedEntry.ProtoReflect.Descriptor instead.
 func (*PostedEntry) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PostedEntry) GetMerchant() *Merchant {
@@ -2652,7 +2729,7 @@ type LedgerMark struct {
 
 func (x *LedgerMark) Reset() {
 	*x = LedgerMark{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[36]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2664,7 +2741,7 @@ func (x *LedgerMark) String() string {
 func (*LedgerMark) ProtoMessage() {}
 
 func (x *LedgerMark) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[36]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2754,7 @@ func (x *LedgerMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMark.ProtoReflect.Descriptor instead.
 func (*LedgerMark) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LedgerMark) GetCursor() string {
@@ -2718,7 +2795,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[37]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2730,7 +2807,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[37]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2743,7 +2820,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListAccountsRequest) GetPrefix() string {
@@ -2788,7 +2865,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[38]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2800,7 +2877,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[38]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2813,7 +2890,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListAccountsResponse) GetMerchants() []*Merchant {
@@ -2854,7 +2931,7 @@ type ReconcileResponse struct {
 
 func (x *ReconcileResponse) Reset() {
 	*x = ReconcileResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[39]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2866,7 +2943,7 @@ func (x *ReconcileResponse) String() string {
 func (*ReconcileResponse) ProtoMessage() {}
 
 func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[39]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2879,7 +2956,7 @@ func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileResponse.ProtoReflect.Descriptor instead.
 func (*ReconcileResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReconcileResponse) GetEntries() int64 {
@@ -2904,7 +2981,7 @@ type TornTransfersRequest struct {
 
 func (x *TornTransfersRequest) Reset() {
 	*x = TornTransfersRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[40]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2916,7 +2993,7 @@ func (x *TornTransfersRequest) String() string {
 func (*TornTransfersRequest) ProtoMessage() {}
 
 func (x *TornTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[40]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2929,7 +3006,7 @@ func (x *TornTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TornTransfersRequest.ProtoReflect.Descriptor instead.
 func (*TornTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 type TornTransfersResponse struct {
@@ -2944,7 +3021,7 @@ type TornTransfersResponse struct {
 
 func (x *TornTransfersResponse) Reset() {
 	*x = TornTransfersResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[41]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2956,7 +3033,7 @@ func (x *TornTransfersResponse) String() string {
 func (*TornTransfersResponse) ProtoMessage() {}
 
 func (x *TornTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[41]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2969,7 +3046,7 @@ func (x *TornTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TornTransfersResponse.ProtoReflect.Descriptor instead.
 func (*TornTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TornTransfersResponse) GetTransfers() []*TornTransfer {
@@ -3001,7 +3078,7 @@ type TornTransfer struct {
 
 func (x *TornTransfer) Reset() {
 	*x = TornTransfer{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[42]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3013,7 +3090,7 @@ func (x *TornTransfer) String() string {
 func (*TornTransfer) ProtoMessage() {}
 
 func (x *TornTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[42]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3026,7 +3103,7 @@ func (x *TornTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TornTransfer.ProtoReflect.Descriptor instead.
 func (*TornTransfer) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TornTransfer) GetId() []byte {
@@ -3190,19 +3267,27 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x05floor\x18\x03 \x01(\x03H\x00R\x05floor\x88\x01\x01B\b\n" +
 	"\x06_floor\"M\n" +
 	"\x16LedgerTransferResponse\x123\n" +
-	"\breceipts\x18\x01 \x03(\v2\x17.leasekeeper.v1.ReceiptR\breceipts\"f\n" +
+	"\breceipts\x18\x01 \x03(\v2\x17.leasekeeper.v1.ReceiptR\breceipts\"\x8b\x01\n" +
 	"\x12OpenAccountRequest\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x1a\n" +
-	"\bcurrency\x18\x02 \x01(\tR\bcurrency\"F\n" +
+	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x19\n" +
+	"\x05floor\x18\x14 \x01(\x03H\x00R\x05floor\x88\x01\x01B\b\n" +
+	"\x06_floor\"_\n" +
+	"\x11LowerFloorRequest\x124\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x14\n" +
+	"\x05floor\x18\x02 \x01(\x03R\x05floor\"F\n" +
 	"\x0eAccountRequest\x124\n" +
-	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\"\xa3\x01\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\"\xe0\x01\n" +
 	"\aAccount\x12\x1a\n" +
 	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\bR\x06closed\x12\x18\n" +
 	"\abalance\x18\x03 \x01(\x03R\abalance\x12\x18\n" +
 	"\aentries\x18\x04 \x01(\x03R\aentries\x12\x12\n" +
 	"\x04held\x18\x05 \x01(\x03R\x04held\x12\x1c\n" +
-	"\tavailable\x18\x06 \x01(\x03R\tavailable\"\xb5\x01\n" +
+	"\tavailable\x18\x06 \x01(\x03R\tavailable\x12\x19\n" +
+	"\x05floor\x18\x14 \x01(\x03H\x00R\x05floor\x88\x01\x01\x12\x16\n" +
+	"\x06frozen\x18\x15 \x01(\bR\x06frozenB\b\n" +
+	"\x06_floor\"\xb5\x01\n" +
 	"\x11LedgerHoldRequest\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -3276,7 +3361,7 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\btransfer\x18\x02 \x01(\tR\btransfer\x124\n" +
 	"\bmerchant\x18\x03 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x03R\x03sum2\xf0\r\n" +
+	"\x03sum\x18\x04 \x01(\x03R\x03sum2\xd0\x0f\n" +
 	"\x06Ledger\x12<\n" +
 	"\x04Post\x12\x1b.leasekeeper.v1.PostRequest\x1a\x17.leasekeeper.v1.Receipt\x12J\n" +
 	"\aPostAll\x12\x1e.leasekeeper.v1.PostAllRequest\x1a\x1f.leasekeeper.v1.PostAllResponse\x12C\n" +
@@ -3291,7 +3376,11 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\aCapture\x12\x1e.leasekeeper.v1.CaptureRequest\x1a&.leasekeeper.v1.LedgerTransferResponse\x12A\n" +
 	"\x04Void\x12\x1b.leasekeeper.v1.VoidRequest\x1a\x1c.leasekeeper.v1.VoidResponse\x12J\n" +
 	"\vOpenAccount\x12\".leasekeeper.v1.OpenAccountRequest\x1a\x17.leasekeeper.v1.Account\x12G\n" +
-	"\fCloseAccount\x12\x1e.leasekeeper.v1.AccountRequest\x1a\x17.leasekeeper.v1.Account\x12E\n" +
+	"\fCloseAccount\x12\x1e.leasekeeper.v1.AccountRequest\x1a\x17.leasekeeper.v1.Account\x12H\n" +
+	"\rFreezeAccount\x12\x1e.leasekeeper.v1.AccountRequest\x1a\x17.leasekeeper.v1.Account\x12J\n" +
+	"\x0fUnfreezeAccount\x12\x1e.leasekeeper.v1.AccountRequest\x1a\x17.leasekeeper.v1.Account\x12H\n" +
+	"\n" +
+	"LowerFloor\x12!.leasekeeper.v1.LowerFloorRequest\x1a\x17.leasekeeper.v1.Account\x12E\n" +
 	"\n" +
 	"GetAccount\x12\x1e.leasekeeper.v1.AccountRequest\x1a\x17.leasekeeper.v1.Account\x12Y\n" +
 	"\fListAccounts\x12#.leasekeeper.v1.ListAccountsRequest\x1a$.leasekeeper.v1.ListAccountsResponse\x12N\n" +
@@ -3315,7 +3404,7 @@ func file_leasekeeper_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_ledger_proto_rawDescData
 }
 
-var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
+var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
 var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*Merchant)(nil),               // 0: leasekeeper.v1.Merchant
 	(*Posting)(nil),                // 1: leasekeeper.v1.Posting
@@ -3341,30 +3430,31 @@ var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*Leg)(nil),                    // 21: leasekeeper.v1.Leg
 	(*LedgerTransferResponse)(nil), // 22: leasekeeper.v1.LedgerTransferResponse
 	(*OpenAccountRequest)(nil),     // 23: leasekeeper.v1.OpenAccountRequest
-	(*AccountRequest)(nil),         // 24: leasekeeper.v1.AccountRequest
-	(*Account)(nil),                // 25: leasekeeper.v1.Account
-	(*LedgerHoldRequest)(nil),      // 26: leasekeeper.v1.LedgerHoldRequest
-	(*LedgerHoldResponse)(nil),     // 27: leasekeeper.v1.LedgerHoldResponse
-	(*CaptureRequest)(nil),         // 28: leasekeeper.v1.CaptureRequest
-	(*VoidRequest)(nil),            // 29: leasekeeper.v1.VoidRequest
-	(*VoidResponse)(nil),           // 30: leasekeeper.v1.VoidResponse
-	(*TrialBalanceRequest)(nil),    // 31: leasekeeper.v1.TrialBalanceRequest
-	(*TrialBalanceResponse)(nil),   // 32: leasekeeper.v1.TrialBalanceResponse
-	(*LedgerFeedRequest)(nil),      // 33: leasekeeper.v1.LedgerFeedRequest
-	(*LedgerFeedResponse)(nil),     // 34: leasekeeper.v1.LedgerFeedResponse
-	(*PostedEntry)(nil),            // 35: leasekeeper.v1.PostedEntry
-	(*LedgerMark)(nil),             // 36: leasekeeper.v1.LedgerMark
-	(*ListAccountsRequest)(nil),    // 37: leasekeeper.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 38: leasekeeper.v1.ListAccountsResponse
-	(*ReconcileResponse)(nil),      // 39: leasekeeper.v1.ReconcileResponse
-	(*TornTransfersRequest)(nil),   // 40: leasekeeper.v1.TornTransfersRequest
-	(*TornTransfersResponse)(nil),  // 41: leasekeeper.v1.TornTransfersResponse
-	(*TornTransfer)(nil),           // 42: leasekeeper.v1.TornTransfer
-	nil,                            // 43: leasekeeper.v1.TrialBalanceResponse.TotalsEntry
-	(*GetBooksRequest)(nil),        // 44: leasekeeper.v1.GetBooksRequest
-	(*SetBooksRequest)(nil),        // 45: leasekeeper.v1.SetBooksRequest
-	(*ClosePeriodRequest)(nil),     // 46: leasekeeper.v1.ClosePeriodRequest
-	(*Books)(nil),                  // 47: leasekeeper.v1.Books
+	(*LowerFloorRequest)(nil),      // 24: leasekeeper.v1.LowerFloorRequest
+	(*AccountRequest)(nil),         // 25: leasekeeper.v1.AccountRequest
+	(*Account)(nil),                // 26: leasekeeper.v1.Account
+	(*LedgerHoldRequest)(nil),      // 27: leasekeeper.v1.LedgerHoldRequest
+	(*LedgerHoldResponse)(nil),     // 28: leasekeeper.v1.LedgerHoldResponse
+	(*CaptureRequest)(nil),         // 29: leasekeeper.v1.CaptureRequest
+	(*VoidRequest)(nil),            // 30: leasekeeper.v1.VoidRequest
+	(*VoidResponse)(nil),           // 31: leasekeeper.v1.VoidResponse
+	(*TrialBalanceRequest)(nil),    // 32: leasekeeper.v1.TrialBalanceRequest
+	(*TrialBalanceResponse)(nil),   // 33: leasekeeper.v1.TrialBalanceResponse
+	(*LedgerFeedRequest)(nil),      // 34: leasekeeper.v1.LedgerFeedRequest
+	(*LedgerFeedResponse)(nil),     // 35: leasekeeper.v1.LedgerFeedResponse
+	(*PostedEntry)(nil),            // 36: leasekeeper.v1.PostedEntry
+	(*LedgerMark)(nil),             // 37: leasekeeper.v1.LedgerMark
+	(*ListAccountsRequest)(nil),    // 38: leasekeeper.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),   // 39: leasekeeper.v1.ListAccountsResponse
+	(*ReconcileResponse)(nil),      // 40: leasekeeper.v1.ReconcileResponse
+	(*TornTransfersRequest)(nil),   // 41: leasekeeper.v1.TornTransfersRequest
+	(*TornTransfersResponse)(nil),  // 42: leasekeeper.v1.TornTransfersResponse
+	(*TornTransfer)(nil),           // 43: leasekeeper.v1.TornTransfer
+	nil,                            // 44: leasekeeper.v1.TrialBalanceResponse.TotalsEntry
+	(*GetBooksRequest)(nil),        // 45: leasekeeper.v1.GetBooksRequest
+	(*SetBooksRequest)(nil),        // 46: leasekeeper.v1.SetBooksRequest
+	(*ClosePeriodRequest)(nil),     // 47: leasekeeper.v1.ClosePeriodRequest
+	(*Books)(nil),                  // 48: leasekeeper.v1.Books
 }
 var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: leasekeeper.v1.PostRequest.merchant:type_name -> leasekeeper.v1.Merchant
@@ -3378,23 +3468,23 @@ var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	20, // 8: leasekeeper.v1.BatchCall.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
 	23, // 9: leasekeeper.v1.BatchCall.open_account:type_name -> leasekeeper.v1.OpenAccountRequest
 	12, // 10: leasekeeper.v1.BatchCall.balance:type_name -> leasekeeper.v1.BalanceRequest
-	24, // 11: leasekeeper.v1.BatchCall.get_account:type_name -> leasekeeper.v1.AccountRequest
+	25, // 11: leasekeeper.v1.BatchCall.get_account:type_name -> leasekeeper.v1.AccountRequest
 	4,  // 12: leasekeeper.v1.BatchCall.post_all:type_name -> leasekeeper.v1.PostAllRequest
-	26, // 13: leasekeeper.v1.BatchCall.hold:type_name -> leasekeeper.v1.LedgerHoldRequest
-	28, // 14: leasekeeper.v1.BatchCall.capture:type_name -> leasekeeper.v1.CaptureRequest
-	29, // 15: leasekeeper.v1.BatchCall.void:type_name -> leasekeeper.v1.VoidRequest
-	24, // 16: leasekeeper.v1.BatchCall.reconcile:type_name -> leasekeeper.v1.AccountRequest
+	27, // 13: leasekeeper.v1.BatchCall.hold:type_name -> leasekeeper.v1.LedgerHoldRequest
+	29, // 14: leasekeeper.v1.BatchCall.capture:type_name -> leasekeeper.v1.CaptureRequest
+	30, // 15: leasekeeper.v1.BatchCall.void:type_name -> leasekeeper.v1.VoidRequest
+	25, // 16: leasekeeper.v1.BatchCall.reconcile:type_name -> leasekeeper.v1.AccountRequest
 	10, // 17: leasekeeper.v1.LedgerAnswers.answers:type_name -> leasekeeper.v1.BatchAnswer
 	3,  // 18: leasekeeper.v1.BatchAnswer.post:type_name -> leasekeeper.v1.Receipt
 	22, // 19: leasekeeper.v1.BatchAnswer.transfer:type_name -> leasekeeper.v1.LedgerTransferResponse
-	25, // 20: leasekeeper.v1.BatchAnswer.open_account:type_name -> leasekeeper.v1.Account
+	26, // 20: leasekeeper.v1.BatchAnswer.open_account:type_name -> leasekeeper.v1.Account
 	13, // 21: leasekeeper.v1.BatchAnswer.balance:type_name -> leasekeeper.v1.BalanceResponse
-	25, // 22: leasekeeper.v1.BatchAnswer.get_account:type_name -> leasekeeper.v1.Account
+	26, // 22: leasekeeper.v1.BatchAnswer.get_account:type_name -> leasekeeper.v1.Account
 	5,  // 23: leasekeeper.v1.BatchAnswer.post_all:type_name -> leasekeeper.v1.PostAllResponse
-	27, // 24: leasekeeper.v1.BatchAnswer.hold:type_name -> leasekeeper.v1.LedgerHoldResponse
+	28, // 24: leasekeeper.v1.BatchAnswer.hold:type_name -> leasekeeper.v1.LedgerHoldResponse
 	22, // 25: leasekeeper.v1.BatchAnswer.capture:type_name -> leasekeeper.v1.LedgerTransferResponse
-	30, // 26: leasekeeper.v1.BatchAnswer.void:type_name -> leasekeeper.v1.VoidResponse
-	39, // 27: leasekeeper.v1.BatchAnswer.reconcile:type_name -> leasekeeper.v1.ReconcileResponse
+	31, // 26: leasekeeper.v1.BatchAnswer.void:type_name -> leasekeeper.v1.VoidResponse
+	40, // 27: leasekeeper.v1.BatchAnswer.reconcile:type_name -> leasekeeper.v1.ReconcileResponse
 	11, // 28: leasekeeper.v1.BatchAnswer.error:type_name -> leasekeeper.v1.CallError
 	0,  // 29: leasekeeper.v1.BalanceRequest.merchant:type_name -> leasekeeper.v1.Merchant
 	0,  // 30: leasekeeper.v1.ListRequest.merchant:type_name -> leasekeeper.v1.Merchant
@@ -3406,71 +3496,78 @@ var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 36: leasekeeper.v1.Leg.merchant:type_name -> leasekeeper.v1.Merchant
 	3,  // 37: leasekeeper.v1.LedgerTransferResponse.receipts:type_name -> leasekeeper.v1.Receipt
 	0,  // 38: leasekeeper.v1.OpenAccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 39: leasekeeper.v1.AccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 40: leasekeeper.v1.LedgerHoldRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 41: leasekeeper.v1.CaptureRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	20, // 42: leasekeeper.v1.CaptureRequest.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
-	0,  // 43: leasekeeper.v1.VoidRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	43, // 44: leasekeeper.v1.TrialBalanceResponse.totals:type_name -> leasekeeper.v1.TrialBalanceResponse.TotalsEntry
-	36, // 45: leasekeeper.v1.TrialBalanceResponse.mark:type_name -> leasekeeper.v1.LedgerMark
-	35, // 46: leasekeeper.v1.LedgerFeedResponse.entries:type_name -> leasekeeper.v1.PostedEntry
-	36, // 47: leasekeeper.v1.LedgerFeedResponse.mark:type_name -> leasekeeper.v1.LedgerMark
-	0,  // 48: leasekeeper.v1.PostedEntry.merchant:type_name -> leasekeeper.v1.Merchant
-	19, // 49: leasekeeper.v1.PostedEntry.entry:type_name -> leasekeeper.v1.LedgerEntry
-	0,  // 50: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
-	42, // 51: leasekeeper.v1.TornTransfersResponse.transfers:type_name -> leasekeeper.v1.TornTransfer
-	0,  // 52: leasekeeper.v1.TornTransfer.merchant:type_name -> leasekeeper.v1.Merchant
-	2,  // 53: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
-	4,  // 54: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
-	7,  // 55: leasekeeper.v1.Ledger.Batch:input_type -> leasekeeper.v1.LedgerBatch
-	7,  // 56: leasekeeper.v1.Ledger.BatchStream:input_type -> leasekeeper.v1.LedgerBatch
-	12, // 57: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
-	14, // 58: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
-	16, // 59: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
-	17, // 60: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
-	20, // 61: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
-	26, // 62: leasekeeper.v1.Ledger.Hold:input_type -> leasekeeper.v1.LedgerHoldRequest
-	28, // 63: leasekeeper.v1.Ledger.Capture:input_type -> leasekeeper.v1.CaptureRequest
-	29, // 64: leasekeeper.v1.Ledger.Void:input_type -> leasekeeper.v1.VoidRequest
-	23, // 65: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
-	24, // 66: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
-	24, // 67: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
-	37, // 68: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
-	24, // 69: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
-	40, // 70: leasekeeper.v1.Ledger.TornTransfers:input_type -> leasekeeper.v1.TornTransfersRequest
-	31, // 71: leasekeeper.v1.Ledger.TrialBalance:input_type -> leasekeeper.v1.TrialBalanceRequest
-	44, // 72: leasekeeper.v1.Ledger.GetBooks:input_type -> leasekeeper.v1.GetBooksRequest
-	45, // 73: leasekeeper.v1.Ledger.SetBooks:input_type -> leasekeeper.v1.SetBooksRequest
-	46, // 74: leasekeeper.v1.Ledger.ClosePeriod:input_type -> leasekeeper.v1.ClosePeriodRequest
-	33, // 75: leasekeeper.v1.Ledger.Feed:input_type -> leasekeeper.v1.LedgerFeedRequest
-	3,  // 76: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
-	5,  // 77: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
-	9,  // 78: leasekeeper.v1.Ledger.Batch:output_type -> leasekeeper.v1.LedgerAnswers
-	9,  // 79: leasekeeper.v1.Ledger.BatchStream:output_type -> leasekeeper.v1.LedgerAnswers
-	13, // 80: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
-	15, // 81: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
-	19, // 82: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
-	18, // 83: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
-	22, // 84: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
-	27, // 85: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
-	22, // 86: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
-	30, // 87: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
-	25, // 88: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
-	25, // 89: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
-	25, // 90: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
-	38, // 91: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
-	39, // 92: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
-	41, // 93: leasekeeper.v1.Ledger.TornTransfers:output_type -> leasekeeper.v1.TornTransfersResponse
-	32, // 94: leasekeeper.v1.Ledger.TrialBalance:output_type -> leasekeeper.v1.TrialBalanceResponse
-	47, // 95: leasekeeper.v1.Ledger.GetBooks:output_type -> leasekeeper.v1.Books
-	47, // 96: leasekeeper.v1.Ledger.SetBooks:output_type -> leasekeeper.v1.Books
-	47, // 97: leasekeeper.v1.Ledger.ClosePeriod:output_type -> leasekeeper.v1.Books
-	34, // 98: leasekeeper.v1.Ledger.Feed:output_type -> leasekeeper.v1.LedgerFeedResponse
-	76, // [76:99] is the sub-list for method output_type
-	53, // [53:76] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	0,  // 39: leasekeeper.v1.LowerFloorRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 40: leasekeeper.v1.AccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 41: leasekeeper.v1.LedgerHoldRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 42: leasekeeper.v1.CaptureRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	20, // 43: leasekeeper.v1.CaptureRequest.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
+	0,  // 44: leasekeeper.v1.VoidRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	44, // 45: leasekeeper.v1.TrialBalanceResponse.totals:type_name -> leasekeeper.v1.TrialBalanceResponse.TotalsEntry
+	37, // 46: leasekeeper.v1.TrialBalanceResponse.mark:type_name -> leasekeeper.v1.LedgerMark
+	36, // 47: leasekeeper.v1.LedgerFeedResponse.entries:type_name -> leasekeeper.v1.PostedEntry
+	37, // 48: leasekeeper.v1.LedgerFeedResponse.mark:type_name -> leasekeeper.v1.LedgerMark
+	0,  // 49: leasekeeper.v1.PostedEntry.merchant:type_name -> leasekeeper.v1.Merchant
+	19, // 50: leasekeeper.v1.PostedEntry.entry:type_name -> leasekeeper.v1.LedgerEntry
+	0,  // 51: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
+	43, // 52: leasekeeper.v1.TornTransfersResponse.transfers:type_name -> leasekeeper.v1.TornTransfer
+	0,  // 53: leasekeeper.v1.TornTransfer.merchant:type_name -> leasekeeper.v1.Merchant
+	2,  // 54: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
+	4,  // 55: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
+	7,  // 56: leasekeeper.v1.Ledger.Batch:input_type -> leasekeeper.v1.LedgerBatch
+	7,  // 57: leasekeeper.v1.Ledger.BatchStream:input_type -> leasekeeper.v1.LedgerBatch
+	12, // 58: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
+	14, // 59: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
+	16, // 60: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
+	17, // 61: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
+	20, // 62: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
+	27, // 63: leasekeeper.v1.Ledger.Hold:input_type -> leasekeeper.v1.LedgerHoldRequest
+	29, // 64: leasekeeper.v1.Ledger.Capture:input_type -> leasekeeper.v1.CaptureRequest
+	30, // 65: leasekeeper.v1.Ledger.Void:input_type -> leasekeeper.v1.VoidRequest
+	23, // 66: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
+	25, // 67: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
+	25, // 68: leasekeeper.v1.Ledger.FreezeAccount:input_type -> leasekeeper.v1.AccountRequest
+	25, // 69: leasekeeper.v1.Ledger.UnfreezeAccount:input_type -> leasekeeper.v1.AccountRequest
+	24, // 70: leasekeeper.v1.Ledger.LowerFloor:input_type -> leasekeeper.v1.LowerFloorRequest
+	25, // 71: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
+	38, // 72: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
+	25, // 73: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
+	41, // 74: leasekeeper.v1.Ledger.TornTransfers:input_type -> leasekeeper.v1.TornTransfersRequest
+	32, // 75: leasekeeper.v1.Ledger.TrialBalance:input_type -> leasekeeper.v1.TrialBalanceRequest
+	45, // 76: leasekeeper.v1.Ledger.GetBooks:input_type -> leasekeeper.v1.GetBooksRequest
+	46, // 77: leasekeeper.v1.Ledger.SetBooks:input_type -> leasekeeper.v1.SetBooksRequest
+	47, // 78: leasekeeper.v1.Ledger.ClosePeriod:input_type -> leasekeeper.v1.ClosePeriodRequest
+	34, // 79: leasekeeper.v1.Ledger.Feed:input_type -> leasekeeper.v1.LedgerFeedRequest
+	3,  // 80: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
+	5,  // 81: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
+	9,  // 82: leasekeeper.v1.Ledger.Batch:output_type -> leasekeeper.v1.LedgerAnswers
+	9,  // 83: leasekeeper.v1.Ledger.BatchStream:output_type -> leasekeeper.v1.LedgerAnswers
+	13, // 84: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
+	15, // 85: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
+	19, // 86: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
+	18, // 87: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
+	22, // 88: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
+	28, // 89: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
+	22, // 90: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
+	31, // 91: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
+	26, // 92: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
+	26, // 93: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
+	26, // 94: leasekeeper.v1.Ledger.FreezeAccount:output_type -> leasekeeper.v1.Account
+	26, // 95: leasekeeper.v1.Ledger.UnfreezeAccount:output_type -> leasekeeper.v1.Account
+	26, // 96: leasekeeper.v1.Ledger.LowerFloor:output_type -> leasekeeper.v1.Account
+	26, // 97: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
+	39, // 98: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
+	40, // 99: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
+	42, // 100: leasekeeper.v1.Ledger.TornTransfers:output_type -> leasekeeper.v1.TornTransfersResponse
+	33, // 101: leasekeeper.v1.Ledger.TrialBalance:output_type -> leasekeeper.v1.TrialBalanceResponse
+	48, // 102: leasekeeper.v1.Ledger.GetBooks:output_type -> leasekeeper.v1.Books
+	48, // 103: leasekeeper.v1.Ledger.SetBooks:output_type -> leasekeeper.v1.Books
+	48, // 104: leasekeeper.v1.Ledger.ClosePeriod:output_type -> leasekeeper.v1.Books
+	35, // 105: leasekeeper.v1.Ledger.Feed:output_type -> leasekeeper.v1.LedgerFeedResponse
+	80, // [80:106] is the sub-list for method output_type
+	54, // [54:80] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_proto_init() }
@@ -3512,14 +3609,16 @@ func file_leasekeeper_v1_ledger_proto_init() {
 	file_leasekeeper_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_ledger_proto_rawDesc), len(file_leasekeeper_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   44,
+			NumMessages:   45,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

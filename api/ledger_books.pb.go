@@ -29,7 +29,9 @@ type Books struct {
 	// The last day that has been closed, such as 2027-01-31. It is empty until one has.
 	ClosedThrough string `protobuf:"bytes,2,opt,name=closed_through,json=closedThrough,proto3" json:"closed_through,omitempty"`
 	// The effective date of an entry that gives none.
-	Today         string `protobuf:"bytes,3,opt,name=today,proto3" json:"today,omitempty"`
+	Today string `protobuf:"bytes,3,opt,name=today,proto3" json:"today,omitempty"`
+	// Strict books refuse plain posts, so money moves only by transfers, between accounts that have been opened.
+	Strict        bool `protobuf:"varint,4,opt,name=strict,proto3" json:"strict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -85,6 +87,13 @@ func (x *Books) GetToday() string {
 	return ""
 }
 
+func (x *Books) GetStrict() bool {
+	if x != nil {
+		return x.Strict
+	}
+	return false
+}
+
 type GetBooksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -125,6 +134,7 @@ func (*GetBooksRequest) Descriptor() ([]byte, []int) {
 type SetBooksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Zone          *string                `protobuf:"bytes,1,opt,name=zone,proto3,oneof" json:"zone,omitempty"`
+	Strict        *bool                  `protobuf:"varint,2,opt,name=strict,proto3,oneof" json:"strict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +174,13 @@ func (x *SetBooksRequest) GetZone() string {
 		return *x.Zone
 	}
 	return ""
+}
+
+func (x *SetBooksRequest) GetStrict() bool {
+	if x != nil && x.Strict != nil {
+		return *x.Strict
+	}
+	return false
 }
 
 type ClosePeriodRequest struct {
@@ -222,6 +239,7 @@ type BooksTerms struct {
 	Zone string `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Only in a reply.
 	Today         int64 `protobuf:"varint,4,opt,name=today,proto3" json:"today,omitempty"`
+	Strict        bool  `protobuf:"varint,5,opt,name=strict,proto3" json:"strict,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -282,6 +300,13 @@ func (x *BooksTerms) GetToday() int64 {
 		return x.Today
 	}
 	return 0
+}
+
+func (x *BooksTerms) GetStrict() bool {
+	if x != nil {
+		return x.Strict
+	}
+	return false
 }
 
 // BooksChange gives terms to the range that has the key start.
@@ -391,6 +416,78 @@ func (x *BooksCall) GetClose() int64 {
 	return 0
 }
 
+// RulesCall reads an account with its rules, or changes those.
+type RulesCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the account is opened with this too.
+	Currency string `protobuf:"bytes,1,opt,name=currency,proto3" json:"currency,omitempty"`
+	// It may only rise, or else only fall. The latter needs the right to write the account's keys.
+	Floor  *int64 `protobuf:"zigzag64,2,opt,name=floor,proto3,oneof" json:"floor,omitempty"`
+	Lowers bool   `protobuf:"varint,3,opt,name=lowers,proto3" json:"lowers,omitempty"`
+	// The account is frozen or unfrozen if that is the turn with this number, from 1.
+	Turn          int64 `protobuf:"varint,4,opt,name=turn,proto3" json:"turn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RulesCall) Reset() {
+	*x = RulesCall{}
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RulesCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RulesCall) ProtoMessage() {}
+
+func (x *RulesCall) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RulesCall.ProtoReflect.Descriptor instead.
+func (*RulesCall) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RulesCall) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *RulesCall) GetFloor() int64 {
+	if x != nil && x.Floor != nil {
+		return *x.Floor
+	}
+	return 0
+}
+
+func (x *RulesCall) GetLowers() bool {
+	if x != nil {
+		return x.Lowers
+	}
+	return false
+}
+
+func (x *RulesCall) GetTurn() int64 {
+	if x != nil {
+		return x.Turn
+	}
+	return 0
+}
+
 // AddUp makes a Scan return the sums of the accounts that it meets, in place of keys.
 type AddUp struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -402,7 +499,7 @@ type AddUp struct {
 
 func (x *AddUp) Reset() {
 	*x = AddUp{}
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +511,7 @@ func (x *AddUp) String() string {
 func (*AddUp) ProtoMessage() {}
 
 func (x *AddUp) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +524,7 @@ func (x *AddUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddUp.ProtoReflect.Descriptor instead.
 func (*AddUp) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AddUp) GetThrough() int64 {
@@ -457,7 +554,7 @@ type AccountSum struct {
 
 func (x *AccountSum) Reset() {
 	*x = AccountSum{}
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +566,7 @@ func (x *AccountSum) String() string {
 func (*AccountSum) ProtoMessage() {}
 
 func (x *AccountSum) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +579,7 @@ func (x *AccountSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountSum.ProtoReflect.Descriptor instead.
 func (*AccountSum) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AccountSum) GetRegion() []byte {
@@ -545,7 +642,7 @@ type UndatedEntries struct {
 
 func (x *UndatedEntries) Reset() {
 	*x = UndatedEntries{}
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +654,7 @@ func (x *UndatedEntries) String() string {
 func (*UndatedEntries) ProtoMessage() {}
 
 func (x *UndatedEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +667,7 @@ func (x *UndatedEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndatedEntries.ProtoReflect.Descriptor instead.
 func (*UndatedEntries) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UndatedEntries) GetNumber() uint32 {
@@ -591,29 +688,39 @@ var File_leasekeeper_v1_ledger_books_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_ledger_books_proto_rawDesc = "" +
 	"\n" +
-	"!leasekeeper/v1/ledger_books.proto\x12\x0eleasekeeper.v1\"X\n" +
+	"!leasekeeper/v1/ledger_books.proto\x12\x0eleasekeeper.v1\"p\n" +
 	"\x05Books\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12%\n" +
 	"\x0eclosed_through\x18\x02 \x01(\tR\rclosedThrough\x12\x14\n" +
-	"\x05today\x18\x03 \x01(\tR\x05today\"\x11\n" +
-	"\x0fGetBooksRequest\"3\n" +
+	"\x05today\x18\x03 \x01(\tR\x05today\x12\x16\n" +
+	"\x06strict\x18\x04 \x01(\bR\x06strict\"\x11\n" +
+	"\x0fGetBooksRequest\"[\n" +
 	"\x0fSetBooksRequest\x12\x17\n" +
-	"\x04zone\x18\x01 \x01(\tH\x00R\x04zone\x88\x01\x01B\a\n" +
-	"\x05_zone\"(\n" +
+	"\x04zone\x18\x01 \x01(\tH\x00R\x04zone\x88\x01\x01\x12\x1b\n" +
+	"\x06strict\x18\x02 \x01(\bH\x01R\x06strict\x88\x01\x01B\a\n" +
+	"\x05_zoneB\t\n" +
+	"\a_strict\"(\n" +
 	"\x12ClosePeriodRequest\x12\x12\n" +
-	"\x04date\x18\x01 \x01(\tR\x04date\"j\n" +
+	"\x04date\x18\x01 \x01(\tR\x04date\"\x82\x01\n" +
 	"\n" +
 	"BooksTerms\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x16\n" +
 	"\x06closed\x18\x02 \x01(\x03R\x06closed\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x14\n" +
-	"\x05today\x18\x04 \x01(\x03R\x05today\"U\n" +
+	"\x05today\x18\x04 \x01(\x03R\x05today\x12\x16\n" +
+	"\x06strict\x18\x05 \x01(\bR\x06strict\"U\n" +
 	"\vBooksChange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x120\n" +
 	"\x05terms\x18\x02 \x01(\v2\x1a.leasekeeper.v1.BooksTermsR\x05terms\"T\n" +
 	"\tBooksCall\x121\n" +
 	"\x03set\x18\x01 \x01(\v2\x1f.leasekeeper.v1.SetBooksRequestR\x03set\x12\x14\n" +
-	"\x05close\x18\x02 \x01(\x03R\x05close\"!\n" +
+	"\x05close\x18\x02 \x01(\x03R\x05close\"x\n" +
+	"\tRulesCall\x12\x1a\n" +
+	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x19\n" +
+	"\x05floor\x18\x02 \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x16\n" +
+	"\x06lowers\x18\x03 \x01(\bR\x06lowers\x12\x12\n" +
+	"\x04turn\x18\x04 \x01(\x03R\x04turnB\b\n" +
+	"\x06_floor\"!\n" +
 	"\x05AddUp\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x03R\athrough\"\xd6\x01\n" +
 	"\n" +
@@ -641,7 +748,7 @@ func file_leasekeeper_v1_ledger_books_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_ledger_books_proto_rawDescData
 }
 
-var file_leasekeeper_v1_ledger_books_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_leasekeeper_v1_ledger_books_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_leasekeeper_v1_ledger_books_proto_goTypes = []any{
 	(*Books)(nil),              // 0: leasekeeper.v1.Books
 	(*GetBooksRequest)(nil),    // 1: leasekeeper.v1.GetBooksRequest
@@ -650,19 +757,20 @@ var file_leasekeeper_v1_ledger_books_proto_goTypes = []any{
 	(*BooksTerms)(nil),         // 4: leasekeeper.v1.BooksTerms
 	(*BooksChange)(nil),        // 5: leasekeeper.v1.BooksChange
 	(*BooksCall)(nil),          // 6: leasekeeper.v1.BooksCall
-	(*AddUp)(nil),              // 7: leasekeeper.v1.AddUp
-	(*AccountSum)(nil),         // 8: leasekeeper.v1.AccountSum
-	(*UndatedEntries)(nil),     // 9: leasekeeper.v1.UndatedEntries
+	(*RulesCall)(nil),          // 7: leasekeeper.v1.RulesCall
+	(*AddUp)(nil),              // 8: leasekeeper.v1.AddUp
+	(*AccountSum)(nil),         // 9: leasekeeper.v1.AccountSum
+	(*UndatedEntries)(nil),     // 10: leasekeeper.v1.UndatedEntries
 }
 var file_leasekeeper_v1_ledger_books_proto_depIdxs = []int32{
-	4, // 0: leasekeeper.v1.BooksChange.terms:type_name -> leasekeeper.v1.BooksTerms
-	2, // 1: leasekeeper.v1.BooksCall.set:type_name -> leasekeeper.v1.SetBooksRequest
-	9, // 2: leasekeeper.v1.AccountSum.undated:type_name -> leasekeeper.v1.UndatedEntries
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4,  // 0: leasekeeper.v1.BooksChange.terms:type_name -> leasekeeper.v1.BooksTerms
+	2,  // 1: leasekeeper.v1.BooksCall.set:type_name -> leasekeeper.v1.SetBooksRequest
+	10, // 2: leasekeeper.v1.AccountSum.undated:type_name -> leasekeeper.v1.UndatedEntries
+	3,  // [3:3] is the sub-list for method output_type
+	3,  // [3:3] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_books_proto_init() }
@@ -671,13 +779,14 @@ func file_leasekeeper_v1_ledger_books_proto_init() {
 		return
 	}
 	file_leasekeeper_v1_ledger_books_proto_msgTypes[2].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_books_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_ledger_books_proto_rawDesc), len(file_leasekeeper_v1_ledger_books_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,29 +19,32 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Ledger_Post_FullMethodName          = "/leasekeeper.v1.Ledger/Post"
-	Ledger_PostAll_FullMethodName       = "/leasekeeper.v1.Ledger/PostAll"
-	Ledger_Batch_FullMethodName         = "/leasekeeper.v1.Ledger/Batch"
-	Ledger_BatchStream_FullMethodName   = "/leasekeeper.v1.Ledger/BatchStream"
-	Ledger_Balance_FullMethodName       = "/leasekeeper.v1.Ledger/Balance"
-	Ledger_List_FullMethodName          = "/leasekeeper.v1.Ledger/List"
-	Ledger_Lookup_FullMethodName        = "/leasekeeper.v1.Ledger/Lookup"
-	Ledger_Statement_FullMethodName     = "/leasekeeper.v1.Ledger/Statement"
-	Ledger_Transfer_FullMethodName      = "/leasekeeper.v1.Ledger/Transfer"
-	Ledger_Hold_FullMethodName          = "/leasekeeper.v1.Ledger/Hold"
-	Ledger_Capture_FullMethodName       = "/leasekeeper.v1.Ledger/Capture"
-	Ledger_Void_FullMethodName          = "/leasekeeper.v1.Ledger/Void"
-	Ledger_OpenAccount_FullMethodName   = "/leasekeeper.v1.Ledger/OpenAccount"
-	Ledger_CloseAccount_FullMethodName  = "/leasekeeper.v1.Ledger/CloseAccount"
-	Ledger_GetAccount_FullMethodName    = "/leasekeeper.v1.Ledger/GetAccount"
-	Ledger_ListAccounts_FullMethodName  = "/leasekeeper.v1.Ledger/ListAccounts"
-	Ledger_Reconcile_FullMethodName     = "/leasekeeper.v1.Ledger/Reconcile"
-	Ledger_TornTransfers_FullMethodName = "/leasekeeper.v1.Ledger/TornTransfers"
-	Ledger_TrialBalance_FullMethodName  = "/leasekeeper.v1.Ledger/TrialBalance"
-	Ledger_GetBooks_FullMethodName      = "/leasekeeper.v1.Ledger/GetBooks"
-	Ledger_SetBooks_FullMethodName      = "/leasekeeper.v1.Ledger/SetBooks"
-	Ledger_ClosePeriod_FullMethodName   = "/leasekeeper.v1.Ledger/ClosePeriod"
-	Ledger_Feed_FullMethodName          = "/leasekeeper.v1.Ledger/Feed"
+	Ledger_Post_FullMethodName            = "/leasekeeper.v1.Ledger/Post"
+	Ledger_PostAll_FullMethodName         = "/leasekeeper.v1.Ledger/PostAll"
+	Ledger_Batch_FullMethodName           = "/leasekeeper.v1.Ledger/Batch"
+	Ledger_BatchStream_FullMethodName     = "/leasekeeper.v1.Ledger/BatchStream"
+	Ledger_Balance_FullMethodName         = "/leasekeeper.v1.Ledger/Balance"
+	Ledger_List_FullMethodName            = "/leasekeeper.v1.Ledger/List"
+	Ledger_Lookup_FullMethodName          = "/leasekeeper.v1.Ledger/Lookup"
+	Ledger_Statement_FullMethodName       = "/leasekeeper.v1.Ledger/Statement"
+	Ledger_Transfer_FullMethodName        = "/leasekeeper.v1.Ledger/Transfer"
+	Ledger_Hold_FullMethodName            = "/leasekeeper.v1.Ledger/Hold"
+	Ledger_Capture_FullMethodName         = "/leasekeeper.v1.Ledger/Capture"
+	Ledger_Void_FullMethodName            = "/leasekeeper.v1.Ledger/Void"
+	Ledger_OpenAccount_FullMethodName     = "/leasekeeper.v1.Ledger/OpenAccount"
+	Ledger_CloseAccount_FullMethodName    = "/leasekeeper.v1.Ledger/CloseAccount"
+	Ledger_FreezeAccount_FullMethodName   = "/leasekeeper.v1.Ledger/FreezeAccount"
+	Ledger_UnfreezeAccount_FullMethodName = "/leasekeeper.v1.Ledger/UnfreezeAccount"
+	Ledger_LowerFloor_FullMethodName      = "/leasekeeper.v1.Ledger/LowerFloor"
+	Ledger_GetAccount_FullMethodName      = "/leasekeeper.v1.Ledger/GetAccount"
+	Ledger_ListAccounts_FullMethodName    = "/leasekeeper.v1.Ledger/ListAccounts"
+	Ledger_Reconcile_FullMethodName       = "/leasekeeper.v1.Ledger/Reconcile"
+	Ledger_TornTransfers_FullMethodName   = "/leasekeeper.v1.Ledger/TornTransfers"
+	Ledger_TrialBalance_FullMethodName    = "/leasekeeper.v1.Ledger/TrialBalance"
+	Ledger_GetBooks_FullMethodName        = "/leasekeeper.v1.Ledger/GetBooks"
+	Ledger_SetBooks_FullMethodName        = "/leasekeeper.v1.Ledger/SetBooks"
+	Ledger_ClosePeriod_FullMethodName     = "/leasekeeper.v1.Ledger/ClosePeriod"
+	Ledger_Feed_FullMethodName            = "/leasekeeper.v1.Ledger/Feed"
 )
 
 // LedgerClient is the client API for Ledger service.
@@ -62,6 +65,7 @@ const (
 //	no-account        NOT_FOUND             the account has not been opened yet
 //	closed            FAILED_PRECONDITION   final: the account is closed
 //	period-closed     FAILED_PRECONDITION   final: the effective date has been closed
+//	frozen            FAILED_PRECONDITION   the account takes no debit until it is unfrozen
 //	not-empty         FAILED_PRECONDITION   the account cannot be closed yet
 //	currency          FAILED_PRECONDITION   an account has another currency, or none
 //	invalid           INVALID_ARGUMENT      do not repeat
@@ -115,6 +119,12 @@ type LedgerClient interface {
 	OpenAccount(ctx context.Context, in *OpenAccountRequest, opts ...grpc.CallOption) (*Account, error)
 	// CloseAccount closes an empty account for good. It can still be read.
 	CloseAccount(ctx context.Context, in *AccountRequest, opts ...grpc.CallOption) (*Account, error)
+	// FreezeAccount has an account refuse new debits, holds and captures, until UnfreezeAccount. Send
+	// each to one node at a time, since a copy that arrives after the other call would undo that.
+	FreezeAccount(ctx context.Context, in *AccountRequest, opts ...grpc.CallOption) (*Account, error)
+	UnfreezeAccount(ctx context.Context, in *AccountRequest, opts ...grpc.CallOption) (*Account, error)
+	// LowerFloor lowers an account's stored floor. It needs the right to write the account's keys.
+	LowerFloor(ctx context.Context, in *LowerFloorRequest, opts ...grpc.CallOption) (*Account, error)
 	// GetAccount returns an account's state, or fails with no-account.
 	GetAccount(ctx context.Context, in *AccountRequest, opts ...grpc.CallOption) (*Account, error)
 	// ListAccounts returns one page of the merchants that have an account.
@@ -291,6 +301,36 @@ func (c *ledgerClient) CloseAccount(ctx context.Context, in *AccountRequest, opt
 	return out, nil
 }
 
+func (c *ledgerClient) FreezeAccount(ctx context.Context, in *AccountRequest, opts ...grpc.CallOption) (*Account, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Account)
+	err := c.cc.Invoke(ctx, Ledger_FreezeAccount_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) UnfreezeAccount(ctx context.Context, in *AccountRequest, opts ...grpc.CallOption) (*Account, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Account)
+	err := c.cc.Invoke(ctx, Ledger_UnfreezeAccount_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) LowerFloor(ctx context.Context, in *LowerFloorRequest, opts ...grpc.CallOption) (*Account, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Account)
+	err := c.cc.Invoke(ctx, Ledger_LowerFloor_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) GetAccount(ctx context.Context, in *AccountRequest, opts ...grpc.CallOption) (*Account, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Account)
@@ -408,6 +448,7 @@ type Ledger_FeedClient = grpc.ServerStreamingClient[LedgerFeedResponse]
 //	no-account        NOT_FOUND             the account has not been opened yet
 //	closed            FAILED_PRECONDITION   final: the account is closed
 //	period-closed     FAILED_PRECONDITION   final: the effective date has been closed
+//	frozen            FAILED_PRECONDITION   the account takes no debit until it is unfrozen
 //	not-empty         FAILED_PRECONDITION   the account cannot be closed yet
 //	currency          FAILED_PRECONDITION   an account has another currency, or none
 //	invalid           INVALID_ARGUMENT      do not repeat
@@ -461,6 +502,12 @@ type LedgerServer interface {
 	OpenAccount(context.Context, *OpenAccountRequest) (*Account, error)
 	// CloseAccount closes an empty account for good. It can still be read.
 	CloseAccount(context.Context, *AccountRequest) (*Account, error)
+	// FreezeAccount has an account refuse new debits, holds and captures, until UnfreezeAccount. Send
+	// each to one node at a time, since a copy that arrives after the other call would undo that.
+	FreezeAccount(context.Context, *AccountRequest) (*Account, error)
+	UnfreezeAccount(context.Context, *AccountRequest) (*Account, error)
+	// LowerFloor lowers an account's stored floor. It needs the right to write the account's keys.
+	LowerFloor(context.Context, *LowerFloorRequest) (*Account, error)
 	// GetAccount returns an account's state, or fails with no-account.
 	GetAccount(context.Context, *AccountRequest) (*Account, error)
 	// ListAccounts returns one page of the merchants that have an account.
@@ -535,6 +582,15 @@ func (UnimplementedLedgerServer) OpenAccount(context.Context, *OpenAccountReques
 }
 func (UnimplementedLedgerServer) CloseAccount(context.Context, *AccountRequest) (*Account, error) {
 	return nil, status.Error(codes.Unimplemented, "method CloseAccount not implemented")
+}
+func (UnimplementedLedgerServer) FreezeAccount(context.Context, *AccountRequest) (*Account, error) {
+	return nil, status.Error(codes.Unimplemented, "method FreezeAccount not implemented")
+}
+func (UnimplementedLedgerServer) UnfreezeAccount(context.Context, *AccountRequest) (*Account, error) {
+	return nil, status.Error(codes.Unimplemented, "method UnfreezeAccount not implemented")
+}
+func (UnimplementedLedgerServer) LowerFloor(context.Context, *LowerFloorRequest) (*Account, error) {
+	return nil, status.Error(codes.Unimplemented, "method LowerFloor not implemented")
 }
 func (UnimplementedLedgerServer) GetAccount(context.Context, *AccountRequest) (*Account, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetAccount not implemented")
@@ -825,6 +881,60 @@ func _Ledger_CloseAccount_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_FreezeAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AccountRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).FreezeAccount(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_FreezeAccount_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).FreezeAccount(ctx, req.(*AccountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_UnfreezeAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AccountRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).UnfreezeAccount(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_UnfreezeAccount_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).UnfreezeAccount(ctx, req.(*AccountRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_LowerFloor_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LowerFloorRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).LowerFloor(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_LowerFloor_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).LowerFloor(ctx, req.(*LowerFloorRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_GetAccount_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(AccountRequest)
 	if err := dec(in); err != nil {
@@ -1038,6 +1148,18 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CloseAccount",
 			Handler:    _Ledger_CloseAccount_Handler,
+		},
+		{
+			MethodName: "FreezeAccount",
+			Handler:    _Ledger_FreezeAccount_Handler,
+		},
+		{
+			MethodName: "UnfreezeAccount",
+			Handler:    _Ledger_UnfreezeAccount_Handler,
+		},
+		{
+			MethodName: "LowerFloor",
+			Handler:    _Ledger_LowerFloor_Handler,
 		},
 		{
 			MethodName: "GetAccount",

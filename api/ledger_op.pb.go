@@ -272,6 +272,9 @@ const (
 	Obstacle_OBSTACLE_HOLD Obstacle = 14
 	// The effective date has yet to come.
 	Obstacle_OBSTACLE_FUTURE Obstacle = 20
+	Obstacle_OBSTACLE_FROZEN Obstacle = 21
+	// It is a plain post, and the books are strict.
+	Obstacle_OBSTACLE_STRICT Obstacle = 22
 )
 
 // Enum value maps for Obstacle.
@@ -293,6 +296,8 @@ var (
 		13: "OBSTACLE_CURRENCY",
 		14: "OBSTACLE_HOLD",
 		20: "OBSTACLE_FUTURE",
+		21: "OBSTACLE_FROZEN",
+		22: "OBSTACLE_STRICT",
 	}
 	Obstacle_value = map[string]int32{
 		"OBSTACLE_NONE":           0,
@@ -311,6 +316,8 @@ var (
 		"OBSTACLE_CURRENCY":       13,
 		"OBSTACLE_HOLD":           14,
 		"OBSTACLE_FUTURE":         20,
+		"OBSTACLE_FROZEN":         21,
+		"OBSTACLE_STRICT":         22,
 	}
 )
 
@@ -1354,6 +1361,7 @@ type LedgerCall struct {
 	//	*LedgerCall_Period
 	//	*LedgerCall_BalanceAt
 	//	*LedgerCall_Books
+	//	*LedgerCall_Rules
 	Call          isLedgerCall_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1495,6 +1503,15 @@ func (x *LedgerCall) GetBooks() *BooksCall {
 	return nil
 }
 
+func (x *LedgerCall) GetRules() *RulesCall {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerCall_Rules); ok {
+			return x.Rules
+		}
+	}
+	return nil
+}
+
 type isLedgerCall_Call interface {
 	isLedgerCall_Call()
 }
@@ -1550,6 +1567,11 @@ type LedgerCall_Books struct {
 	Books *BooksCall `protobuf:"bytes,21,opt,name=books,proto3,oneof"`
 }
 
+type LedgerCall_Rules struct {
+	// It needs the right to write only if it may change something.
+	Rules *RulesCall `protobuf:"bytes,22,opt,name=rules,proto3,oneof"`
+}
+
 func (*LedgerCall_Transfer) isLedgerCall_Call() {}
 
 func (*LedgerCall_Void) isLedgerCall_Call() {}
@@ -1571,6 +1593,8 @@ func (*LedgerCall_Period) isLedgerCall_Call() {}
 func (*LedgerCall_BalanceAt) isLedgerCall_Call() {}
 
 func (*LedgerCall_Books) isLedgerCall_Call() {}
+
+func (*LedgerCall_Rules) isLedgerCall_Call() {}
 
 type NoArguments struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2080,8 +2104,10 @@ type LedgerReply struct {
 	First int64 `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
 	Last  int64 `protobuf:"varint,8,opt,name=last,proto3" json:"last,omitempty"`
 	// The period is over.
-	Final         bool        `protobuf:"varint,9,opt,name=final,proto3" json:"final,omitempty"`
-	Books         *BooksTerms `protobuf:"bytes,20,opt,name=books,proto3" json:"books,omitempty"`
+	Final bool        `protobuf:"varint,9,opt,name=final,proto3" json:"final,omitempty"`
+	Books *BooksTerms `protobuf:"bytes,20,opt,name=books,proto3" json:"books,omitempty"`
+	// How often the account has been frozen or unfrozen.
+	Turns         int64 `protobuf:"varint,21,opt,name=turns,proto3" json:"turns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2191,6 +2217,13 @@ func (x *LedgerReply) GetBooks() *BooksTerms {
 		return x.Books
 	}
 	return nil
+}
+
+func (x *LedgerReply) GetTurns() int64 {
+	if x != nil {
+		return x.Turns
+	}
+	return 0
 }
 
 // EntryLine is as LedgerEntry, with its date counted from 1970.
@@ -2397,7 +2430,7 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x06repeat\x18\x04 \x01(\bR\x06repeat\x12,\n" +
 	"\x12expires_unix_milli\x18\x05 \x01(\x03R\x10expiresUnixMilli\x12\x1d\n" +
 	"\n" +
-	"hold_ended\x18\x06 \x01(\tR\tholdEnded\"\xfc\x03\n" +
+	"hold_ended\x18\x06 \x01(\tR\tholdEnded\"\xaf\x04\n" +
 	"\n" +
 	"LedgerCall\x12:\n" +
 	"\btransfer\x18\x01 \x01(\v2\x1c.leasekeeper.v1.TransferCallH\x00R\btransfer\x12\x14\n" +
@@ -2411,7 +2444,8 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x06period\x18\t \x01(\v2\x1a.leasekeeper.v1.PeriodCallH\x00R\x06period\x12\x1f\n" +
 	"\n" +
 	"balance_at\x18\x14 \x01(\x03H\x00R\tbalanceAt\x121\n" +
-	"\x05books\x18\x15 \x01(\v2\x19.leasekeeper.v1.BooksCallH\x00R\x05booksB\x06\n" +
+	"\x05books\x18\x15 \x01(\v2\x19.leasekeeper.v1.BooksCallH\x00R\x05books\x121\n" +
+	"\x05rules\x18\x16 \x01(\v2\x19.leasekeeper.v1.RulesCallH\x00R\x05rulesB\x06\n" +
 	"\x04call\"\r\n" +
 	"\vNoArguments\"\xa7\x01\n" +
 	"\fTransferCall\x12\x0e\n" +
@@ -2446,7 +2480,7 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\n" +
 	"PeriodCall\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\xc6\x03\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xdc\x03\n" +
 	"\vLedgerReply\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\tR\afailure\x12!\n" +
 	"\ffailure_bits\x18\x02 \x01(\rR\vfailureBits\x127\n" +
@@ -2459,7 +2493,8 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x05first\x18\a \x01(\x03R\x05first\x12\x12\n" +
 	"\x04last\x18\b \x01(\x03R\x04last\x12\x14\n" +
 	"\x05final\x18\t \x01(\bR\x05final\x120\n" +
-	"\x05books\x18\x14 \x01(\v2\x1a.leasekeeper.v1.BooksTermsR\x05books\"\x8e\x02\n" +
+	"\x05books\x18\x14 \x01(\v2\x1a.leasekeeper.v1.BooksTermsR\x05books\x12\x14\n" +
+	"\x05turns\x18\x15 \x01(\x03R\x05turns\"\x8e\x02\n" +
 	"\tEntryLine\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x03R\x03seq\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
@@ -2493,7 +2528,7 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x10VERDICT_DECLINED\x10\x01\x12\x16\n" +
 	"\x12VERDICT_OVERFLOWED\x10\x02\x12\x14\n" +
 	"\x10VERDICT_CONFLICT\x10\x03\x12\x19\n" +
-	"\x15VERDICT_PERIOD_CLOSED\x10\x14*\xe5\x02\n" +
+	"\x15VERDICT_PERIOD_CLOSED\x10\x14*\x8f\x03\n" +
 	"\bObstacle\x12\x11\n" +
 	"\rOBSTACLE_NONE\x10\x00\x12\x13\n" +
 	"\x0fOBSTACLE_CLOSED\x10\x01\x12\x13\n" +
@@ -2511,7 +2546,9 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x0fOBSTACLE_DAMAGE\x10\f\x12\x15\n" +
 	"\x11OBSTACLE_CURRENCY\x10\r\x12\x11\n" +
 	"\rOBSTACLE_HOLD\x10\x0e\x12\x13\n" +
-	"\x0fOBSTACLE_FUTURE\x10\x14B$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
+	"\x0fOBSTACLE_FUTURE\x10\x14\x12\x13\n" +
+	"\x0fOBSTACLE_FROZEN\x10\x15\x12\x13\n" +
+	"\x0fOBSTACLE_STRICT\x10\x16B$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
 
 var (
 	file_leasekeeper_v1_ledger_op_proto_rawDescOnce sync.Once
@@ -2556,8 +2593,9 @@ var file_leasekeeper_v1_ledger_op_proto_goTypes = []any{
 	(*LedgerReply)(nil),   // 25: leasekeeper.v1.LedgerReply
 	(*EntryLine)(nil),     // 26: leasekeeper.v1.EntryLine
 	(*BooksCall)(nil),     // 27: leasekeeper.v1.BooksCall
-	(*Account)(nil),       // 28: leasekeeper.v1.Account
-	(*BooksTerms)(nil),    // 29: leasekeeper.v1.BooksTerms
+	(*RulesCall)(nil),     // 28: leasekeeper.v1.RulesCall
+	(*Account)(nil),       // 29: leasekeeper.v1.Account
+	(*BooksTerms)(nil),    // 30: leasekeeper.v1.BooksTerms
 }
 var file_leasekeeper_v1_ledger_op_proto_depIdxs = []int32{
 	9,  // 0: leasekeeper.v1.LedgerOp.posts:type_name -> leasekeeper.v1.Posts
@@ -2585,20 +2623,21 @@ var file_leasekeeper_v1_ledger_op_proto_depIdxs = []int32{
 	22, // 22: leasekeeper.v1.LedgerCall.statement:type_name -> leasekeeper.v1.StatementCall
 	24, // 23: leasekeeper.v1.LedgerCall.period:type_name -> leasekeeper.v1.PeriodCall
 	27, // 24: leasekeeper.v1.LedgerCall.books:type_name -> leasekeeper.v1.BooksCall
-	19, // 25: leasekeeper.v1.TransferCall.legs:type_name -> leasekeeper.v1.LegCall
-	20, // 26: leasekeeper.v1.LegCall.hint:type_name -> leasekeeper.v1.AccountHint
-	23, // 27: leasekeeper.v1.StatementCall.after:type_name -> leasekeeper.v1.Bookmark
-	15, // 28: leasekeeper.v1.LedgerReply.receipts:type_name -> leasekeeper.v1.FirstAnswer
-	20, // 29: leasekeeper.v1.LedgerReply.hints:type_name -> leasekeeper.v1.AccountHint
-	28, // 30: leasekeeper.v1.LedgerReply.account:type_name -> leasekeeper.v1.Account
-	26, // 31: leasekeeper.v1.LedgerReply.entries:type_name -> leasekeeper.v1.EntryLine
-	23, // 32: leasekeeper.v1.LedgerReply.bookmark:type_name -> leasekeeper.v1.Bookmark
-	29, // 33: leasekeeper.v1.LedgerReply.books:type_name -> leasekeeper.v1.BooksTerms
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	28, // 25: leasekeeper.v1.LedgerCall.rules:type_name -> leasekeeper.v1.RulesCall
+	19, // 26: leasekeeper.v1.TransferCall.legs:type_name -> leasekeeper.v1.LegCall
+	20, // 27: leasekeeper.v1.LegCall.hint:type_name -> leasekeeper.v1.AccountHint
+	23, // 28: leasekeeper.v1.StatementCall.after:type_name -> leasekeeper.v1.Bookmark
+	15, // 29: leasekeeper.v1.LedgerReply.receipts:type_name -> leasekeeper.v1.FirstAnswer
+	20, // 30: leasekeeper.v1.LedgerReply.hints:type_name -> leasekeeper.v1.AccountHint
+	29, // 31: leasekeeper.v1.LedgerReply.account:type_name -> leasekeeper.v1.Account
+	26, // 32: leasekeeper.v1.LedgerReply.entries:type_name -> leasekeeper.v1.EntryLine
+	23, // 33: leasekeeper.v1.LedgerReply.bookmark:type_name -> leasekeeper.v1.Bookmark
+	30, // 34: leasekeeper.v1.LedgerReply.books:type_name -> leasekeeper.v1.BooksTerms
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_op_proto_init() }
@@ -2630,6 +2669,7 @@ func file_leasekeeper_v1_ledger_op_proto_init() {
 		(*LedgerCall_Period)(nil),
 		(*LedgerCall_BalanceAt)(nil),
 		(*LedgerCall_Books)(nil),
+		(*LedgerCall_Rules)(nil),
 	}
 	file_leasekeeper_v1_ledger_op_proto_msgTypes[14].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_op_proto_msgTypes[21].OneofWrappers = []any{}

@@ -45,6 +45,16 @@ That number is above every time on purpose. A leg of 0.4 that voted before the u
 Their batches would count on whichever day the account last had, closed or not. The store could date a plain post for them, but not the legs of a transfer alike, and their `Reconcile` would still refuse the entry.
 So a holder refuses the add by which a batch makes an entry or places a hold, once the upgrade is final, or as soon as its range has the books' terms. A rebuilt program that has not heard of the upgrade yet, or whose wrapper hides that, takes the refusal as the news and sends the call again as a typed one.
 
+## Floors, freezes and strict books
+
+A certificate for the ledger alone could post 1,000,000.00 from nowhere, or hold 999,999.99 in an empty account by leaving its floor out.
+
+Strictness is one more of the range's terms. A floor and a freeze share one key, which only a debit looks up. A flag in the head would save that lookup, but an account from 0.4 has no room for one until its first dated entry.
+The key is changed by a write that overtakes no leg, so a leg need not lock it, and no debit commits after `freeze` has returned. The price is that new legs of that account wait for one round trip.
+
+A freeze names its turn, which is one more than the count that its caller has read. A node that was paused with an old `unfreeze` then cannot undo a later freeze. Floors need no count, since `open` only raises them.
+Lowering one needs the right to keys. Otherwise the caller that a floor binds could remove it first.
+
 ## The checks
 
 `closemodel` searches every order of two transfers, a split, late terms and a close, with each clock on either side of midnight. It finds nothing wrong with all the rules, and a short history without each of eight.

@@ -42,6 +42,9 @@ type Account struct {
 	Held int64
 	// Entries is the number of the latest entry.
 	Entries int64
+	// Floor is the stored one, or nil.
+	Floor  *int64
+	Frozen bool
 }
 
 // Available returns the amount to which floors apply.
@@ -68,17 +71,7 @@ var currencyForm = regexp.MustCompile(`^[A-Z]{3}$`)
 // Open opens m's account with a currency of three capital letters, such as EUR. It also gives a
 // currency to an account that a post has opened. A repeat changes nothing, and another currency gets ErrCurrency.
 func (l *Ledger) Open(ctx context.Context, m Merchant, currency string) (Account, error) {
-	if !currencyForm.MatchString(currency) {
-		return Account{}, fmt.Errorf("%w: a currency is three capital letters, such as EUR, not %.20q", ErrInvalid, currency)
-	}
-	if err := m.checkListable(); err != nil {
-		return Account{}, err
-	}
-	if m.isInvented() {
-		// With a currency it could take a leg of a real transfer, which no trial balance would count.
-		return Account{}, fmt.Errorf("%w: the region %.100q is reserved for the workload", ErrInvalid, m.Region)
-	}
-	if err := m.check(); err != nil {
+	if err := m.checkOpening(currency); err != nil {
 		return Account{}, err
 	} else if l.delegates() {
 		return l.delegateAccount(ctx, m, &api.LedgerCall{Call: &api.LedgerCall_Open{Open: []byte(currency)}})
@@ -98,6 +91,21 @@ func (l *Ledger) Open(ctx context.Context, m Merchant, currency string) (Account
 		return Account{}, fmt.Errorf("%w: %s is already open in %s, and an account's currency never changes", ErrCurrency, m.Name(), a.Currency)
 	}
 	return a, nil
+}
+
+// checkOpening refuses an account or a currency that cannot be opened.
+func (m Merchant) checkOpening(currency string) error {
+	if !currencyForm.MatchString(currency) {
+		return fmt.Errorf("%w: a currency is three capital letters, such as EUR, not %.20q", ErrInvalid, currency)
+	}
+	if err := m.checkListable(); err != nil {
+		return err
+	}
+	if m.isInvented() {
+		// With a currency it could take a leg of a real transfer, which no trial balance would count.
+		return fmt.Errorf("%w: the region %.100q is reserved for the workload", ErrInvalid, m.Region)
+	}
+	return m.check()
 }
 
 // Close closes m's account for good, or fails with ErrNotEmpty unless it has no balance and no hold.
@@ -135,11 +143,21 @@ func (l *Ledger) Account(ctx context.Context, m Merchant) (Account, error) {
 	return l.accountAfterExpiry(ctx, m)
 }
 
-func (m Merchant) accountOf(h head, currency *client.OpResult) (Account, error) {
+// getTerms returns the reads that accountOf needs beside the head.
+func (k keys) getTerms() []client.Op {
+	return []client.Op{client.Get(k.of(currencyKey)), client.Get(k.of(account.RulesKey))}
+}
+
+// accountOf takes results that start with those of getTerms.
+func (m Merchant) accountOf(h head, terms []*client.OpResult) (Account, error) {
 	if !h.exists() {
 		return Account{}, m.notOpen()
 	}
-	return Account{Currency: currencyIn(currency), Closed: h.closed(), Balance: h.balance, Held: h.held, Entries: h.seq}, nil
+	rules, err := m.rulesIn(terms[1])
+	if err != nil {
+		return Account{}, err
+	}
+	return Account{Currency: currencyIn(terms[0]), Closed: h.closed(), Balance: h.balance, Held: h.held, Entries: h.seq}.under(rules), nil
 }
 
 func (m Merchant) notOpen() error { return fmt.Errorf("%w: %s is not open", ErrNoAccount, m.Name()) }
@@ -158,18 +176,18 @@ func (l *Ledger) changeAccount(ctx context.Context, m Merchant, change client.Ba
 		return Account{}, err
 	}
 	k := m.keys()
-	results, err := l.runOnHead(ctx, m, client.Nested(change), client.Get(k.of(headKey)), client.Get(k.of(currencyKey)), client.Get(k.of(fundsKey)))
+	results, err := l.runOnHead(ctx, m, append([]client.Op{client.Nested(change), client.Get(k.of(headKey)), client.Get(k.of(fundsKey))}, k.getTerms()...)...)
 	if err != nil {
 		return Account{}, err
 	}
 	h, _, err := m.parseHead(results[1])
 	if err == nil {
-		err = m.addFunds(&h, results[3])
+		err = m.addFunds(&h, results[2])
 	}
 	if err != nil {
 		return Account{}, err
 	}
-	return m.accountOf(h, results[2])
+	return m.accountOf(h, results[3:])
 }
 
 // runOnHead runs ops that use the fields of m's head, and upgrades m first if it is of format 1.

@@ -22,10 +22,11 @@ type Outcome[Value any] struct {
 	Err   error
 }
 
-// Opening is the arguments of Open.
+// Opening is the arguments of Open, or with a floor those of OpenWithFloor.
 type Opening struct {
 	Merchant Merchant
 	Currency string
+	Floor    *int64
 }
 
 // MerchantPosting is the arguments of Post.
@@ -42,7 +43,12 @@ func (l *Ledger) TransferEach(ctx context.Context, transfers []Transfer) ([]Outc
 
 // OpenEach is a batch of calls of Open.
 func (l *Ledger) OpenEach(ctx context.Context, accounts []Opening) ([]Outcome[Account], error) {
-	return callEach(ctx, accounts, func(ctx context.Context, o Opening) (Account, error) { return l.Open(ctx, o.Merchant, o.Currency) })
+	return callEach(ctx, accounts, func(ctx context.Context, o Opening) (Account, error) {
+		if o.Floor != nil {
+			return l.OpenWithFloor(ctx, o.Merchant, o.Currency, *o.Floor)
+		}
+		return l.Open(ctx, o.Merchant, o.Currency)
+	})
 }
 
 // BalanceEach is a batch of calls of Balance. Each is read at an instant of its own.

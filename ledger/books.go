@@ -24,6 +24,8 @@ var errFuture = fmt.Errorf("%w: the effective date has yet to come in the books'
 type Books struct {
 	// Zone is the time zone of effective dates, such as Europe/Berlin. It is UTC until it is set.
 	Zone string
+	// Strict books refuse new plain posts, with ErrInvalid, or with ErrNoAccount where one would open an account.
+	Strict bool
 	// ClosedThrough is the last day that has been closed, or 0.
 	ClosedThrough Date
 	// Today is the effective date of an entry that gives none.
@@ -33,7 +35,8 @@ type Books struct {
 // BooksSettings has the settings to change. One that is nil stays as it is.
 type BooksSettings struct {
 	// Zone decides the default date of later entries, and when a day can be closed. No entry's date changes.
-	Zone *string
+	Zone   *string
+	Strict *bool
 }
 
 // Books returns the books' settings, and the last day that has been closed.
@@ -44,7 +47,7 @@ func (l *Ledger) Books(ctx context.Context) (Books, error) {
 // SetBooks changes the books' settings, which hold in every account once it has returned. It makes a write to every
 // range, so give it a long deadline, and repeat it after an error. It needs the right to write every key.
 func (l *Ledger) SetBooks(ctx context.Context, s BooksSettings) (Books, error) {
-	return l.callBooks(ctx, &api.BooksCall{Set: &api.SetBooksRequest{Zone: s.Zone}})
+	return l.callBooks(ctx, &api.BooksCall{Set: &api.SetBooksRequest{Zone: s.Zone, Strict: s.Strict}})
 }
 
 // ClosePeriod closes every day up to last, for good. That day must be over in the books' time zone. Once
@@ -74,13 +77,13 @@ func (l *Ledger) sendBooks(ctx context.Context, call *api.BooksCall) (Books, err
 		return Books{}, err
 	}
 	terms := found.GetReply().GetBooks()
-	return Books{Zone: cmp.Or(terms.GetZone(), "UTC"), ClosedThrough: Date(terms.GetClosed()), Today: Date(terms.GetToday())}, nil
+	return Books{Zone: cmp.Or(terms.GetZone(), "UTC"), Strict: terms.GetStrict(), ClosedThrough: Date(terms.GetClosed()), Today: Date(terms.GetToday())}, nil
 }
 
 // askingForDates bounds the wait for a node that has heard that the upgrade is final. The others only say to try again.
 const askingForDates = 2 * time.Second
 
-// needDates fails unless the cluster has effective dates. It asks a node if the client has not heard so.
+// needDates fails unless the cluster has effective dates, and so the rules of accounts too. It asks a node if the client has not heard so.
 func (l *Ledger) needDates(ctx context.Context) error {
 	if l.typed() {
 		return nil
@@ -118,17 +121,21 @@ func (l *Ledger) checkEffective(ctx context.Context, day Date) error {
 
 // The rest runs in a node.
 
-// booksRecord is what account.BooksKey has, as "CLOSING CLOSED ZONE".
+// booksRecord is what account.BooksKey has, as "CLOSING CLOSED STRICT ZONE".
 type booksRecord struct {
 	// closing is the last day that ranges may have been told to close. All have closed the days
 	// up to closed, and have finished the transfers of those days.
 	closing, closed int64
-	zone            string
+	// strict is 1 or 0.
+	strict int64
+	zone   string
 	// revision is the key's, and unixMilli the store's clock when that was read.
 	revision, unixMilli int64
 }
 
-func (r booksRecord) value() []byte { return fmt.Appendf(nil, "%d %d %s", r.closing, r.closed, r.zone) }
+func (r booksRecord) value() []byte {
+	return fmt.Appendf(nil, "%d %d %d %s", r.closing, r.closed, r.strict, r.zone)
+}
 
 func (l *Ledger) readBooks(ctx context.Context) (r booksRecord, _ error) {
 	result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.GetWithClock(account.BooksKey)}})
@@ -137,7 +144,7 @@ func (l *Ledger) readBooks(ctx context.Context) (r booksRecord, _ error) {
 	}
 	r.unixMilli = result.Ops[0].Number
 	if found := result.Ops[0].Kvs; len(found) > 0 {
-		zone, ok := account.CutNumbers(found[0].Value, &r.closing, &r.closed)
+		zone, ok := account.CutNumbers(found[0].Value, &r.closing, &r.closed, &r.strict)
 		if !ok {
 			return r, fmt.Errorf("%w: the key %q does not hold the terms of the books: put it back from a backup", ErrInvalid, account.BooksKey)
 		}
@@ -172,7 +179,7 @@ func (s Server) books(ctx context.Context, call *api.BooksCall) (*api.BooksTerms
 		r, err = s.l.enforce(ctx, r)
 	}
 	today, zoneErr := r.today()
-	return &api.BooksTerms{Closed: r.closed, Zone: r.zone, Today: today}, cmp.Or(err, zoneErr)
+	return &api.BooksTerms{Closed: r.closed, Zone: r.zone, Strict: r.strict != 0, Today: today}, cmp.Or(err, zoneErr)
 }
 
 func (r booksRecord) today() (int64, error) {
@@ -186,6 +193,11 @@ func (r *booksRecord) take(call *api.BooksCall) error {
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
 		}
 		r.zone = *set.Zone
+	}
+	if set := call.GetSet(); set != nil && set.Strict != nil {
+		if r.strict = 0; *set.Strict {
+			r.strict = 1
+		}
 	}
 	if last := call.GetClose(); last > r.closing {
 		switch today, err := r.today(); {
@@ -229,7 +241,7 @@ func (l *Ledger) spread(ctx context.Context, r booksRecord) error {
 	if r.revision == 0 {
 		return nil
 	}
-	terms := &api.BooksTerms{Revision: r.revision, Closed: r.closing, Zone: r.zone}
+	terms := &api.BooksTerms{Revision: r.revision, Closed: r.closing, Zone: r.zone, Strict: r.strict != 0}
 	return l.eachRange(ctx, client.Span{}, func(ctx context.Context, rest client.Span) (string, error) {
 		result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.ChangeBooks(&api.BooksChange{Start: []byte(rest.Start), Terms: terms})}})
 		if err != nil {

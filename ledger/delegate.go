@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -66,8 +67,12 @@ func (l *Ledger) takeHint(m Merchant, hint *api.AccountHint) {
 // delegateAccount makes a call that returns m's state.
 func (l *Ledger) delegateAccount(ctx context.Context, m Merchant, call *api.LedgerCall) (Account, error) {
 	reply, _, err := l.call(ctx, m, call)
-	a := reply.GetAccount()
-	return Account{Currency: a.GetCurrency(), Closed: a.GetClosed(), Balance: a.GetBalance(), Held: a.GetHeld(), Entries: a.GetEntries()}, err
+	return accountIn(reply), err
+}
+
+func accountIn(reply *api.LedgerReply) Account {
+	a := cmp.Or(reply.GetAccount(), new(api.Account))
+	return Account{Currency: a.Currency, Closed: a.Closed, Balance: a.Balance, Held: a.Held, Entries: a.Entries, Floor: a.Floor, Frozen: a.Frozen}
 }
 
 func (l *Ledger) delegateLookup(ctx context.Context, m Merchant, id string) (Entry, error) {
@@ -161,7 +166,7 @@ func entryOf(line *api.EntryLine) DatedEntry {
 var errorBits = [...]error{
 	ErrDeclined, ErrConflict, ErrClosed, ErrHoldEnded, ErrPeriodClosed, ErrNotFound, ErrNoHold, ErrNoAccount, ErrNotEmpty, ErrCurrency, ErrRewritten, ErrInvalid,
 	client.ErrInvalid, client.ErrOverflow, client.ErrOutcomeUnknown, client.ErrUnavailable, client.ErrOverloaded, client.ErrDiskFull, client.ErrKeysLost,
-	client.ErrDenied,
+	client.ErrDenied, ErrFrozen,
 }
 
 const (

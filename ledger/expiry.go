@@ -179,10 +179,10 @@ func (k keys) unexpired(h storedHold, now time.Time) client.Condition {
 
 // accountAfterExpiry returns m's account once it has no hold that had expired when the call began, apart from those that are being captured.
 func (l *Ledger) accountAfterExpiry(ctx context.Context, m Merchant) (Account, error) {
-	const currency = 2
+	const terms = 2
 	k, expired := m.keys(), l.expiredHolds(m)
 	for {
-		h, found, err := l.readHead(ctx, m, append(expired.ops(), client.Get(k.of(currencyKey)))...)
+		h, found, err := l.readHead(ctx, m, append(expired.ops(), k.getTerms()...)...)
 		if err != nil {
 			return Account{}, err
 		}
@@ -192,7 +192,7 @@ func (l *Ledger) accountAfterExpiry(ctx context.Context, m Merchant) (Account, e
 			return Account{}, err
 		}
 		if h.openHolds == 0 || len(holds) == 0 && expired.done() {
-			return m.accountOf(h, found[currency])
+			return m.accountOf(h, found[terms:])
 		}
 		if ended, err := l.expirePage(ctx, m, holds); cannotWrite(err) {
 			return l.accountWithoutWriting(ctx, expired)
@@ -218,8 +218,8 @@ attempts:
 		var freed, changesAtFirst int64
 		expired.rewind()
 		for first := true; ; first = false {
-			const currency, refused = 2, 3
-			h, found, err := l.readHead(ctx, m, append(expired.ops(), client.Get(k.of(currencyKey)), client.Get(k.of(refusedKey)))...)
+			const refused, terms = 2, 3
+			h, found, err := l.readHead(ctx, m, append(append(expired.ops(), client.Get(k.of(refusedKey))), k.getTerms()...)...)
 			if err != nil {
 				return Account{}, err
 			}
@@ -243,7 +243,7 @@ attempts:
 			}
 			if expired.done() || h.openHolds == 0 {
 				h.held -= freed
-				return m.accountOf(h, found[currency])
+				return m.accountOf(h, found[terms:])
 			}
 		}
 	}

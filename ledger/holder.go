@@ -303,6 +303,10 @@ func (s *submission) clear(ctx context.Context, posted *api.Posted, p submitted)
 		return l.allowHolds(ctx, m)
 	case api.Obstacle_OBSTACLE_TOO_MANY_HOLDS:
 		return m.tooManyHolds()
+	case api.Obstacle_OBSTACLE_FROZEN:
+		return m.because(ErrFrozen)
+	case api.Obstacle_OBSTACLE_STRICT:
+		return l.refusedAsPlain(ctx, m)
 	case api.Obstacle_OBSTACLE_FUTURE:
 		return errFuture
 	case api.Obstacle_OBSTACLE_CLOSED:

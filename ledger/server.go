@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -132,12 +133,14 @@ func (s Server) whole(ctx context.Context, m Merchant, whole *api.LedgerCall, id
 		a, err = s.l.Close(ctx, m)
 	case *api.LedgerCall_BalanceAt:
 		a.Balance, err = s.l.BalanceAt(ctx, m, Date(call.BalanceAt))
+	case *api.LedgerCall_Rules:
+		a, reply.Turns, err = s.rules(ctx, m, cmp.Or(call.Rules, new(api.RulesCall)))
 	case *api.LedgerCall_State:
 		a, err = s.l.Account(ctx, m)
 	default:
 		return fmt.Errorf("%w: this node does not know the call", ErrInvalid)
 	}
-	reply.Account = &api.Account{Currency: a.Currency, Closed: a.Closed, Balance: a.Balance, Held: a.Held, Entries: a.Entries}
+	reply.Account = &api.Account{Currency: a.Currency, Closed: a.Closed, Balance: a.Balance, Held: a.Held, Entries: a.Entries, Floor: a.Floor, Frozen: a.Frozen}
 	return err
 }
 

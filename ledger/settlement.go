@@ -23,9 +23,10 @@ type settlement struct {
 	// short is the leg whose balance made the latest transaction fail, if one did, and why says how.
 	short *leg
 	why   refusal
-	// effective is the date that the legs ask for, or 0. untimely is set once a leg has been refused for it.
+	// effective is the date that the legs ask for, or 0.
 	effective Date
-	untimely  error
+	// barred is set once a leg has been refused for that date, or for a freeze. It is the answer unless the ID has one.
+	barred error
 }
 
 // leg is a Leg on its way.
@@ -141,8 +142,8 @@ func (s *settlement) whole() bool {
 
 // decide posts or refuses a transfer whose accounts have just been read, and have no record of its ID.
 func (s *settlement) decide(ctx context.Context) error {
-	if s.untimely != nil {
-		return s.untimely
+	if s.barred != nil {
+		return s.barred
 	}
 	// A refusal cannot be recorded in an account that is not open yet, so that comes first.
 	closed := false

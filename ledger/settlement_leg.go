@@ -102,9 +102,11 @@ func (s *settlement) refusedBy(g *leg, judged *api.Posted) error {
 		return errUnreadable
 	case len(judged.Answers) > 0 && judged.Answers[0].Verdict == api.Verdict_VERDICT_PERIOD_CLOSED:
 		// The vote has waited for any earlier copy of the leg, and no later one can vote yes. Reading the accounts finds one that has committed.
-		s.untimely = ErrPeriodClosed
+		s.barred = ErrPeriodClosed
+	case judged.Obstacle == api.Obstacle_OBSTACLE_FROZEN:
+		s.barred = g.m.because(ErrFrozen)
 	case judged.Obstacle == api.Obstacle_OBSTACLE_FUTURE:
-		s.untimely = errFuture
+		s.barred = errFuture
 	case len(judged.Answers) > 0 && judged.Answers[0].Verdict == api.Verdict_VERDICT_OVERFLOWED:
 		s.short, s.why = g, overflowed
 	case len(judged.Answers) > 0:

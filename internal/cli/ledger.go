@@ -31,6 +31,9 @@ func newLedgerCommand() *cobra.Command {
 		newLedgerReconcileCommand(),
 		newLedgerTrialBalanceCommand(),
 		newLedgerCloseCommand(),
+		newLedgerFreezeCommand(),
+		newLedgerUnfreezeCommand(),
+		newLedgerLowerFloorCommand(),
 		newLedgerClosePeriodCommand(),
 		newLedgerBooksCommand(),
 	)
@@ -48,7 +51,7 @@ line of standard error, in the form {"error":"conflict","message":"..."}.`
 func addLedgerFlags(cmd *cobra.Command) *cluster {
 	cmd.Flags().VisitAll(func(flag *pflag.Flag) { explicit(cmd.Flags(), flag.Name) })
 	cluster := addClusterFlags(cmd, certs.Client)
-	cluster.checkLedger = func(books api.LedgerClient) error { return checkDayFlags(cmd, books) }
+	cluster.checkLedger = func(books api.LedgerClient) error { return checkNewFlags(cmd, books) }
 	return cluster
 }
 
@@ -115,26 +118,32 @@ type accountResult struct {
 	Account  blob   `json:"account"`
 	Currency string `json:"currency"`
 	Closed   bool   `json:"closed"`
+	Floor    *int64 `json:"floor,string,omitempty"`
+	Frozen   bool   `json:"frozen,omitempty"`
 }
 
 func newLedgerOpenCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "open ACCOUNT --currency CODE",
+		Use:   "open ACCOUNT --currency CODE [--floor AMOUNT]",
 		Short: "Open an account",
 		Long: `Open an account, or give a currency to one that already has entries. An
-account's currency never changes.`,
-		Example: "  leasekeeper ledger open east/42 --currency EUR",
+account's currency never changes.
+
+With --floor, every later debit or hold is declined if it would leave less than that
+available. A repeat may give an open account a floor, or raise one, but not lower it.`,
+		Example: `  leasekeeper ledger open east/42 --currency EUR
+  leasekeeper ledger open east/43 --currency EUR --floor 0`,
 	}
 	currency := cmd.Flags().String("currency", "", "three capital letters, such as EUR")
+	var floor floorFlag
+	cmd.Flags().Var(&floor, "floor", "the least that any debit or hold may leave available")
 	require(cmd, "currency")
 	return onAccount(cmd, func(a accountCall) error {
-		state, err := a.OpenAccount(cmd.Context(), &api.OpenAccountRequest{Merchant: a.merchant, Currency: *currency})
+		state, err := a.OpenAccount(cmd.Context(), &api.OpenAccountRequest{Merchant: a.merchant, Currency: *currency, Floor: floor.value})
 		if err != nil {
 			return err
 		}
-		return printWritten(cmd, accountResult{a.name(), state.Currency, state.Closed}, func(w io.Writer) {
-			fmt.Fprintf(w, "%s is open, with a balance of %s\n", a.name(), money(state.Balance, state.Currency))
-		})
+		return a.printState(cmd, state)
 	})
 }
 
@@ -151,7 +160,7 @@ again. Its statements can still be read.`,
 		if err != nil {
 			return err
 		}
-		return printWritten(cmd, accountResult{a.name(), state.Currency, state.Closed}, func(w io.Writer) { fmt.Fprintln(w, a.name(), "is closed") })
+		return a.printState(cmd, state)
 	})
 }
 
@@ -222,17 +231,19 @@ end of that day count. Holds have no dates, so nothing then counts as held.`,
 			return err
 		}
 		return printResult(cmd, struct {
-			Balance   int64 `json:"balance,string"`
-			Held      int64 `json:"held,string"`
-			Available int64 `json:"available,string"`
-		}{state.Balance, state.Held, state.Available}, func(w io.Writer) {
+			Balance   int64  `json:"balance,string"`
+			Held      int64  `json:"held,string"`
+			Available int64  `json:"available,string"`
+			Floor     *int64 `json:"floor,string,omitempty"`
+			Frozen    bool   `json:"frozen,omitempty"`
+		}{state.Balance, state.Held, state.Available, state.Floor, state.Frozen}, func(w io.Writer) {
 			text := money(state.Balance, state.Currency)
 			if state.Closed {
 				text += " (closed)"
 			} else if state.Held != 0 {
 				text += fmt.Sprintf(" (%d held, %d available)", state.Held, state.Available)
 			}
-			fmt.Fprintln(w, text)
+			fmt.Fprintln(w, text+rulesText(state))
 		})
 	})
 }

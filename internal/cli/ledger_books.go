@@ -37,10 +37,11 @@ func addAtFlag(cmd *cobra.Command) *dayFlag {
 	return day
 }
 
-// checkDayFlags fails if cmd has been given a date that the cluster cannot use yet. A node of release 0.4 would ignore it.
-func checkDayFlags(cmd *cobra.Command, books api.LedgerClient) (err error) {
+// checkNewFlags fails if cmd has been given a date or a stored floor that the cluster cannot use yet. A node of release 0.4 would ignore it.
+func checkNewFlags(cmd *cobra.Command, books api.LedgerClient) (err error) {
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
-		if _, isDay := flag.Value.(*dayFlag); isDay {
+		switch flag.Value.(type) {
+		case *dayFlag, *floorFlag:
 			_, err = books.GetBooks(cmd.Context(), new(api.GetBooksRequest))
 		}
 	})
@@ -74,21 +75,28 @@ func newLedgerBooksShowCommand() *cobra.Command {
 
 func newLedgerBooksSetCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "set [--zone ZONE]",
+		Use:   "set [--zone ZONE] [--strict]",
 		Short: "Change the books' settings",
 		Long: `Change the books' settings. They hold in every account once the command has ended.
 The time zone decides the default effective date of later entries, and when a day
 can be closed. No entry's date changes, and statements keep their days in UTC.
+
+Strict books refuse plain posts, so money moves only by transfers between accounts that
+have been opened. --strict=false allows them again.
 
 With no setting, it gives every range the present ones again.`,
 		Example: "  leasekeeper ledger books set --zone Europe/Berlin",
 		Args:    arguments(0, 0),
 	}
 	zone := cmd.Flags().String("zone", "", "the time zone of the books' days, such as Europe/Berlin")
+	strict := cmd.Flags().Bool("strict", false, "refuse plain posts")
 	return changingBooks(cmd, func(books api.LedgerClient, _ []string) (*api.Books, error) {
 		req := new(api.SetBooksRequest)
 		if cmd.Flags().Changed("zone") {
 			req.Zone = zone
+		}
+		if cmd.Flags().Changed("strict") {
+			req.Strict = strict
 		}
 		return books.SetBooks(cmd.Context(), req)
 	})
@@ -132,12 +140,15 @@ const booksTimeout = 10 * time.Minute
 
 type booksResult struct {
 	Zone          string `json:"zone"`
+	Strict        bool   `json:"strict"`
 	ClosedThrough string `json:"closed_through"`
 	Today         string `json:"today"`
 }
 
-func booksResultOf(b *api.Books) booksResult { return booksResult{b.Zone, b.ClosedThrough, b.Today} }
+func booksResultOf(b *api.Books) booksResult {
+	return booksResult{b.Zone, b.Strict, b.ClosedThrough, b.Today}
+}
 
 func (b booksResult) print(w io.Writer) {
-	fmt.Fprintf(w, "time zone\t%s\ntoday\t%s\nclosed through\t%s\n", safeLines(b.Zone), b.Today, cmp.Or(b.ClosedThrough, "no day yet"))
+	fmt.Fprintf(w, "time zone\t%s\nstrict\t%t\ntoday\t%s\nclosed through\t%s\n", safeLines(b.Zone), b.Strict, b.Today, cmp.Or(b.ClosedThrough, "no day yet"))
 }

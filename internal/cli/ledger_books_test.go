@@ -11,11 +11,11 @@ func TestTheBooksFromBackdatingToClosing(t *testing.T) {
 	outputOf(t, "ledger open west/2 --currency EUR", "ledger post east/1 --id p --amount 100 --effective 2020-01-31", transfer+"--id a --effective 2020-02-29", transfer+"--id b")
 	runSteps(t,
 		step{args: "ledger books set --zone Mars/Olympus", code: exitUsage, err: "is not a time zone"},
-		step{args: "ledger books set --zone Pacific/Kiritimati --json", out: `{"zone":"Pacific/Kiritimati","closed_through":"","today":"2020-03-02"}` + "\n"},
-		step{args: "ledger books set --zone UTC --json", out: `{"zone":"UTC","closed_through":"","today":"2020-03-01"}` + "\n"},
+		step{args: "ledger books set --zone Pacific/Kiritimati --json", out: `{"zone":"Pacific/Kiritimati","strict":false,"closed_through":"","today":"2020-03-02"}` + "\n"},
+		step{args: "ledger books set --zone UTC --json", out: `{"zone":"UTC","strict":false,"closed_through":"","today":"2020-03-01"}` + "\n"},
 		step{args: "ledger close-period 2020-03-01", code: exitUsage, err: "only a day that is over"},
 		step{args: "ledger close-period 29/02/2020", code: exitUsage, err: "is not a date"},
-		step{args: "ledger close-period 2020-02-29 --json", out: `{"zone":"UTC","closed_through":"2020-02-29","today":"2020-03-01"}` + "\n"},
+		step{args: "ledger close-period 2020-02-29 --json", out: `{"zone":"UTC","strict":false,"closed_through":"2020-02-29","today":"2020-03-01"}` + "\n"},
 		step{args: transfer + "--id c --effective 2020-02-29 --json", code: exitNo, err: `"error":"period-closed"`},
 		step{args: transfer + "--id c --effective 2020-02-29", code: exitNo, err: "period-closed"},
 		step{args: transfer + "--id c --effective 2020-03-02", code: exitUsage, err: "has yet to come"},
@@ -53,4 +53,26 @@ west/2,t,1000,transfer,2019-04-02,2019-03-30
 		args: "ledger import -", stdin: history + "east/1,x,1,post,2019-05-05,\neast/1,y,1,transfer,,2019-05-05\nwest/2,y,-1,transfer,,2019-05-05\n",
 		out: "0 rows posted, 5 posted earlier, 3 refused\n", code: exitNo, err: "line 8: the ID y of west/2 is effective on a day that has been closed",
 	})
+}
+
+func TestAnAccountsRulesAndStrictBooks(t *testing.T) {
+	serveLedger(t)
+	const pay = "ledger transfer --leg west/2=-60 --leg east/1=60 --id "
+	runSteps(t,
+		step{args: "ledger open west/2 --currency EUR --floor=-100", out: "west/2 is open, with a balance of 0 EUR, with a floor of -100\n"},
+		step{args: "ledger open west/2 --currency EUR --floor=-200", code: exitUsage, err: "cannot lower"},
+		step{args: "ledger freeze west/3", code: exitFailed, err: "west/3 is not open"},
+		step{args: "ledger freeze west/2 --json", out: `{"account":"west/2","currency":"EUR","closed":false,"floor":"-100","frozen":true}` + "\n"},
+		step{args: pay + "a --json", code: exitFailed, err: `"error":"frozen"`},
+		step{args: "ledger balance west/2", out: "0 EUR, with a floor of -100, frozen\n"},
+	)
+	outputOf(t, "ledger unfreeze west/2", pay+"a")
+	runSteps(t,
+		step{args: pay + "b", code: exitNo, err: "below the floor"},
+		step{args: "ledger import -", stdin: "account,id,amount,kind\nwest/2,x,-90,post\nwest/2,y,90,transfer\neast/1,y,-90,transfer\n", code: exitUsage, err: "line 3: west/2 has a floor"},
+		step{args: "ledger lower-floor west/2 --floor=-120", out: "west/2 is open, with a balance of -60 EUR, with a floor of -120\n"},
+		step{args: "ledger books set --strict --json", out: `{"zone":"UTC","strict":true,"closed_through":"","today":"2020-03-01"}` + "\n"},
+		step{args: "ledger post east/1 --id p --amount 1", code: exitUsage, err: "the books are strict"},
+	)
+	outputOf(t, pay+"c", "ledger books set --strict=false", "ledger post east/1 --id p --amount 1")
 }

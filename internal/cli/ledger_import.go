@@ -207,7 +207,7 @@ func (r *importRun) checkAccounts(ctx context.Context) error {
 			case state.GetClosed():
 				mistakes[first+i] = fmt.Errorf("line %d: %w: %s", account.FirstLine, namedError{ledger.ErrClosed, "closed"}, account.Merchant.Name())
 			default:
-				if mistakes[first+i] = checkCurrency(account, state.GetCurrency()); len(r.payments) > 0 {
+				if mistakes[first+i] = cmp.Or(checkCurrency(account, state.GetCurrency()), r.checkOrderFree(account, state)); len(r.payments) > 0 {
 					r.mu.Lock()
 					r.currencies[account.Merchant] = state.GetCurrency()
 					r.mu.Unlock()

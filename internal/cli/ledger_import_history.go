@@ -86,6 +86,20 @@ func (r *importRun) checkPayments() error {
 	return firstMistakes(mistakes)
 }
 
+// checkOrderFree refuses the rows of an account whose floor could decline one of them for good, merely because transfers keep no order.
+func (r *importRun) checkOrderFree(account *sheet.Account, state *api.Account) error {
+	if len(r.payments) == 0 || state == nil || state.Floor == nil {
+		return nil
+	}
+	var legs, debits, credits bool
+	for row := range account.Rows() {
+		if legs, debits, credits = legs || row.Kind != sheet.Post, debits || row.Amount < 0, credits || row.Amount > 0; legs && debits && credits {
+			return exitError{fmt.Errorf("line %d: %s has a floor, and transfers are made in no fixed order: import its credits first, in a file of their own", row.Line, row.Merchant.Name()), exitUsage}
+		}
+	}
+	return nil
+}
+
 // transfer makes the file's transfers, a batch at a time.
 func (r *importRun) transfer(ctx context.Context) error {
 	for rest := r.payments; len(rest) > 0; {

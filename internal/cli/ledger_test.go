@@ -41,7 +41,7 @@ func markAtOnce(_ context.Context, _ *api.FeedRequest, deliver func(*api.FeedRes
 }
 
 func (r *ledgerRange) do(ctx context.Context, req *api.Request) (*api.Response, error) {
-	if op := batch.LedgerOpOf(req.Batch); op.GetWhole().GetBooks() != nil {
+	if op := batch.LedgerOpOf(req.Batch); op.GetWhole() != nil {
 		result, failure := ledger.NewServer(ledger.New(client.FollowFunc(markAtOnce).Through(r.do))).Serve(ctx, op, nil, nil)
 		return &api.Response{Error: failure, Result: &api.BatchResult{Succeeded: true, Results: []*api.OpResult{result}}}, nil
 	}

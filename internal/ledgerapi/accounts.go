@@ -8,9 +8,12 @@ import (
 	"tallybrook.example/leasekeeper/ledger"
 )
 
-// OpenAccount is ledger.Open.
+// OpenAccount is ledger.Open or ledger.OpenWithFloor.
 func (s *Service) OpenAccount(ctx context.Context, req *api.OpenAccountRequest) (*api.Account, error) {
 	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.Account, error) {
+		if req.Floor != nil {
+			return accountOf(s.books.OpenWithFloor(ctx, m, req.Currency, *req.Floor))
+		}
 		return accountOf(s.books.Open(ctx, m, req.Currency))
 	})
 }
@@ -22,6 +25,27 @@ func (s *Service) CloseAccount(ctx context.Context, req *api.AccountRequest) (*a
 	})
 }
 
+// FreezeAccount is ledger.Freeze.
+func (s *Service) FreezeAccount(ctx context.Context, req *api.AccountRequest) (*api.Account, error) {
+	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.Account, error) {
+		return accountOf(s.books.Freeze(ctx, m))
+	})
+}
+
+// UnfreezeAccount is ledger.Unfreeze.
+func (s *Service) UnfreezeAccount(ctx context.Context, req *api.AccountRequest) (*api.Account, error) {
+	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.Account, error) {
+		return accountOf(s.books.Unfreeze(ctx, m))
+	})
+}
+
+// LowerFloor is ledger.LowerFloor.
+func (s *Service) LowerFloor(ctx context.Context, req *api.LowerFloorRequest) (*api.Account, error) {
+	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.Account, error) {
+		return accountOf(s.books.LowerFloor(ctx, m, req.Floor))
+	})
+}
+
 // GetAccount is ledger.Account.
 func (s *Service) GetAccount(ctx context.Context, req *api.AccountRequest) (*api.Account, error) {
 	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.Account, error) {
@@ -30,7 +54,7 @@ func (s *Service) GetAccount(ctx context.Context, req *api.AccountRequest) (*api
 }
 
 func accountOf(a ledger.Account, err error) (*api.Account, error) {
-	return &api.Account{Currency: a.Currency, Closed: a.Closed, Balance: a.Balance, Entries: a.Entries, Held: a.Held, Available: a.Available()}, err
+	return &api.Account{Currency: a.Currency, Closed: a.Closed, Balance: a.Balance, Entries: a.Entries, Held: a.Held, Available: a.Available(), Floor: a.Floor, Frozen: a.Frozen}, err
 }
 
 // ListAccounts is one page of ledger.Merchants.

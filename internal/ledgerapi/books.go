@@ -18,7 +18,7 @@ func (s *Service) GetBooks(ctx context.Context, _ *api.GetBooksRequest) (*api.Bo
 // SetBooks is ledger.SetBooks.
 func (s *Service) SetBooks(ctx context.Context, req *api.SetBooksRequest) (*api.Books, error) {
 	return run(ctx, s, func() (*api.Books, error) {
-		return booksOf(s.books.SetBooks(ctx, ledger.BooksSettings{Zone: req.Zone}))
+		return booksOf(s.books.SetBooks(ctx, ledger.BooksSettings{Zone: req.Zone, Strict: req.Strict}))
 	})
 }
 
@@ -34,7 +34,7 @@ func (s *Service) ClosePeriod(ctx context.Context, req *api.ClosePeriodRequest) 
 }
 
 func booksOf(b ledger.Books, err error) (*api.Books, error) {
-	out := &api.Books{Zone: b.Zone, Today: b.Today.String()}
+	out := &api.Books{Zone: b.Zone, Strict: b.Strict, Today: b.Today.String()}
 	if b.ClosedThrough != 0 {
 		out.ClosedThrough = b.ClosedThrough.String()
 	}

@@ -39,6 +39,7 @@ var kinds = []struct {
 	{ledger.ErrNoAccount, kind{"no-account", codes.NotFound}},
 	{ledger.ErrClosed, kind{"closed", codes.FailedPrecondition}},
 	{ledger.ErrPeriodClosed, kind{"period-closed", codes.FailedPrecondition}},
+	{ledger.ErrFrozen, kind{"frozen", codes.FailedPrecondition}},
 	{ledger.ErrNotEmpty, kind{"not-empty", codes.FailedPrecondition}},
 	{ledger.ErrCurrency, kind{"currency", codes.FailedPrecondition}},
 	{ledger.ErrRewritten, kind{"rewritten", codes.OutOfRange}},

@@ -67,8 +67,8 @@ func TestTwentyMidnightsUnderTransfersKillsAndSkewEachTotalZeroForGood(t *testin
 			t.Errorf("%v adds up to %s", day, total)
 		}
 	}
-	if report := run.Report(); report.Posted < 200 || report.PeriodClosed == 0 {
-		t.Errorf("too few transfers met the closes: %+v", report)
+	if report := run.Report(); report.Posted < 200 || min(report.PeriodClosed, report.Declined, report.Frozen) == 0 {
+		t.Errorf("too few transfers met the closes and the rules: %+v", report)
 	} else {
 		t.Logf("%+v", report)
 	}

@@ -27,7 +27,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/ops/traffic"
 	"tallybrook.example/leasekeeper/internal/rules/auth"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
-	"tallybrook.example/leasekeeper/ledger"
 )
 
 // maxKnown bounds the connections whose callers are remembered. It is twice the gRPC connections that a node takes.
@@ -136,7 +135,7 @@ var errSystemSpace = errors.New("permission denied: only nodes may use the syste
 func (g *Guard) CheckRequest(who *auth.Caller, req *api.Request) (deletes []keys.Span, _ error) {
 	g.meter.Observe(who, req)
 	if who.InLedger {
-		g.recordBooksChange(who, req)
+		g.recordRuleChange(who, req)
 		return nil, nil // Its call has been checked, and must not be stopped half way.
 	}
 	if req.Space != api.Space_SPACE_USER {
@@ -149,21 +148,10 @@ func (g *Guard) CheckRequest(who *auth.Caller, req *api.Request) (deletes []keys
 	if err != nil {
 		return nil, g.refused(who, "request", err)
 	}
-	if g.recordBooksChange(who, req); len(deletes) == 0 || malformed(req) {
+	if g.recordRuleChange(who, req); len(deletes) == 0 || malformed(req) {
 		return nil, nil
 	}
 	return deletes, nil
-}
-
-// recordBooksChange records a request that changes the ledger's books, whichever API it has come by.
-func (g *Guard) recordBooksChange(who *auth.Caller, req *api.Request) {
-	call := batch.LedgerOpOf(req.Batch).GetWhole().GetBooks()
-	if set := call.GetSet(); set != nil {
-		g.log.Count(recordOf(audit.Command, who, actionOf(api.Ledger_SetBooks_FullMethodName), describe(auth.Command, set), nil))
-	}
-	if last := call.GetClose(); last != 0 {
-		g.log.Count(recordOf(audit.Command, who, actionOf(api.Ledger_ClosePeriod_FullMethodName), ledger.Date(last).String(), nil))
-	}
 }
 
 // recordTimeout is how long a delete waits for its record, before its client is sent to another node.

@@ -3,12 +3,18 @@ package guard
 import (
 	"cmp"
 	"context"
+	"fmt"
 
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/ledgerapi"
+	"tallybrook.example/leasekeeper/internal/ops/audit"
 	"tallybrook.example/leasekeeper/internal/rules/auth"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
+	"tallybrook.example/leasekeeper/ledger"
 )
 
 // checkAccounts says why a caller may not make a call of the ledger, and records that.
@@ -35,3 +41,28 @@ type batchStream struct {
 }
 
 func (s batchStream) Context() context.Context { return s.ctx }
+
+// recordRuleChange records a request that changes the books or an account's rules, whichever API it has come by.
+func (g *Guard) recordRuleChange(who *auth.Caller, req *api.Request) {
+	op := batch.LedgerOpOf(req.Batch)
+	record := func(method, detail string) { g.log.Count(recordOf(audit.Command, who, actionOf(method), detail, nil)) }
+	switch call := op.GetWhole().GetCall().(type) {
+	case *api.LedgerCall_Books:
+		if set := call.Books.GetSet(); set != nil {
+			record(api.Ledger_SetBooks_FullMethodName, describe(auth.Command, set))
+		}
+		if last := call.Books.GetClose(); last != 0 {
+			record(api.Ledger_ClosePeriod_FullMethodName, ledger.Date(last).String())
+		}
+	case *api.LedgerCall_Rules:
+		if turn := call.Rules.GetTurn(); turn%2 != 0 {
+			record(api.Ledger_FreezeAccount_FullMethodName, keys.Text(op.Account))
+		} else if turn != 0 {
+			record(api.Ledger_UnfreezeAccount_FullMethodName, keys.Text(op.Account))
+		}
+		// A floor that is given or raised is not recorded. It allows nothing, and millions would push out all else.
+		if call.Rules.GetLowers() {
+			record(api.Ledger_LowerFloor_FullMethodName, fmt.Sprintf("%s floor:%d", keys.Text(op.Account), call.Rules.GetFloor()))
+		}
+	}
+}

@@ -25,13 +25,15 @@ type Books struct {
 	Closed int64
 	// Zone is empty for UTC.
 	Zone string
+	// Strict books refuse plain posts.
+	Strict bool
 }
 
 // With returns what b becomes when it is given terms, which may be late. No day is ever opened again.
 func (b *Books) With(terms *api.BooksTerms) *Books {
 	next := *cmp.Or(b, new(Books))
 	if terms.GetRevision() > next.Revision {
-		next.Revision, next.Zone = terms.Revision, terms.Zone
+		next.Revision, next.Zone, next.Strict = terms.Revision, terms.Zone, terms.Strict
 	}
 	next.Closed = max(next.Closed, terms.GetClosed())
 	return &next
@@ -39,6 +41,9 @@ func (b *Books) With(terms *api.BooksTerms) *Books {
 
 // IsClosed reports whether a day has been closed.
 func (b *Books) IsClosed(day int64) bool { return b != nil && day <= b.Closed }
+
+// IsStrict reports whether plain posts are refused.
+func (b *Books) IsStrict() bool { return b != nil && b.Strict }
 
 // Today returns the effective date of an entry that gives none. Whatever the clock says, it is open, and above 0.
 func (b *Books) Today(unixMilli int64) (int64, error) {
@@ -76,7 +81,7 @@ func LoadZone(name string) (*time.Location, error) {
 
 // Append encodes b.
 func (b *Books) Append(buf []byte) []byte {
-	return append(wire.Append(wire.Append(buf, b.Revision), b.Closed), b.Zone...)
+	return append(wire.AppendBool(wire.Append(wire.Append(buf, b.Revision), b.Closed), b.Strict), b.Zone...)
 }
 
 // EncodedLen returns how many bytes Append adds.
@@ -90,6 +95,7 @@ func DecodeBooks(data []byte) (*Books, error) {
 	b, r := new(Books), wire.NewReader(data)
 	wire.Read(&r, &b.Revision)
 	wire.Read(&r, &b.Closed)
+	b.Strict = r.Bool()
 	b.Zone = string(r.Rest())
 	return b, r.Err()
 }

@@ -54,6 +54,8 @@ func Writes(op *api.LedgerOp) bool {
 	switch call := op.GetWhole().GetCall().(type) {
 	case *api.LedgerCall_Books:
 		return call.Books.GetSet() != nil || call.Books.GetClose() != 0
+	case *api.LedgerCall_Rules:
+		return ChangesRules(call.Rules)
 	case *api.LedgerCall_BalanceAt, *api.LedgerCall_State, *api.LedgerCall_Lookup, *api.LedgerCall_Older, *api.LedgerCall_Statement, *api.LedgerCall_Period:
 		return false
 	}

@@ -300,6 +300,10 @@ func (b *book) judge(n *newPost, answer *api.FirstAnswer) (api.Obstacle, error) 
 		return obstacle, nil
 	}
 
+	if obstacle, err := b.obey(n); err != nil || obstacle != api.Obstacle_OBSTACLE_NONE {
+		return obstacle, err
+	}
+
 	// A hold that has expired must not cause a decline, or count towards the limit.
 	short, ifExpired := n.floor != nil && sumIsBelow(b.spendable(), n.change, *n.floor), api.Obstacle_OBSTACLE_NONE
 	if short && b.holding && upkeep.GetHoldsEnded() < api.HoldsEnded_HOLDS_ENDED_ALL {

@@ -26,6 +26,8 @@ func (c *Caller) MayUseAccounts(class Class, req proto.Message) error {
 		return nil
 	case *api.SetBooksRequest:
 		return c.mayCallBooks(&api.BooksCall{Set: req})
+	case *api.LowerFloorRequest:
+		return c.mayLowerFloor([]byte(stemOf(req.GetMerchant().GetRegion(), uint64(req.GetMerchant().GetNumber())) + "}"))
 	}
 	right := LedgerWrite
 	if class == ReadsLedger {
@@ -57,6 +59,9 @@ func (c *Caller) mayCallLedger(op *api.LedgerOp) error {
 	if books := op.GetWhole().GetBooks(); books != nil {
 		return c.mayCallBooks(books)
 	}
+	if op.GetWhole().GetRules().GetLowers() {
+		return c.mayLowerFloor(op.GetAccount())
+	}
 	right, group := LedgerRead, op.GetAccount()
 	if account.Writes(op) {
 		right = LedgerWrite
@@ -84,6 +89,14 @@ func (c *Caller) mayCallBooks(call *api.BooksCall) error {
 		return c.lacks(Write, "every key, which it takes to change the books' settings")
 	case call.GetClose() != 0 && !c.Rights.hasPrefix(LedgerWrite, nil):
 		return c.lacks(LedgerWrite, "every account, which it takes to close a period")
+	}
+	return nil
+}
+
+// mayLowerFloor keeps a caller that an account's floor binds from lowering it.
+func (c *Caller) mayLowerFloor(group []byte) error {
+	if !c.Rights.hasAccount(LedgerWrite, group) || !c.Rights.hasPrefix(Write, group) {
+		return c.lacks(Write, fmt.Sprintf("the keys of %.200q, which it takes to lower a floor", group))
 	}
 	return nil
 }

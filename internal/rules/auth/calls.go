@@ -41,7 +41,7 @@ var calls = tabulate(map[string]map[Class][]string{
 	"leasekeeper.v1.Ledger": {
 		ReadsLedger:   {"Balance", "List", "Lookup", "Statement", "GetAccount", "ListAccounts", "Reconcile", "Feed", "TrialBalance", "TornTransfers", "GetBooks"},
 		BatchesLedger: {"Batch", "BatchStream"},
-		WritesLedger:  {"Post", "PostAll", "OpenAccount", "CloseAccount", "Transfer", "Hold", "Capture", "Void", "SetBooks", "ClosePeriod"},
+		WritesLedger:  {"Post", "PostAll", "OpenAccount", "CloseAccount", "Transfer", "Hold", "Capture", "Void", "FreezeAccount", "UnfreezeAccount", "LowerFloor", "SetBooks", "ClosePeriod"},
 	},
 	"leasekeeper.v1.Admin": {
 		Query:   {"Status", "Ranges", "Explain", "Remaining", "SafeToStop", "ListPlacement", "PlacementProgress"},

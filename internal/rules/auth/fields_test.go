@@ -29,6 +29,7 @@ var (
 		"FindArchived.ids", "Post.id", "Post.data", "AccountHint.currency", "TransferCall.id", "TransferCall.data", "TransferCall.hold", "LedgerCall.void", "LedgerCall.open", "LedgerCall.lookup",
 		"LegOp.currency", "LegOp.hold", "LegOp.stopped",
 		"Posting.effective_date", "LedgerTransferRequest.effective_date", "BalanceRequest.at", "TrialBalanceRequest.at", "ClosePeriodRequest.date", "SetBooksRequest.zone",
+		"RulesCall.currency",
 		// This only narrows a listing's prefix.
 		"ListAccountsRequest.after",
 		// These are checked by MayUseAccounts.
@@ -148,6 +149,10 @@ func TestEveryFieldThatCanNameAKeyIsCheckedWhereverItOccurs(t *testing.T) {
 				expect(clientWith(Grant{LedgerWrite, "m/"}), "z/{00000001}", false)
 				expect(clientWith(Grant{LedgerRead, "m/"}), "m/{00000001}", false)
 				expect(clientWith(Grant{LedgerWrite, "m/"}), "m/{00000001~e/{00000002}", false)
+			case request.Name() == "LowerFloorRequest":
+				expect(clientWith(Grant{Write, "m/"}), "m/", true)
+				expect(clientWith(Grant{Write, "m/"}), "z", false)
+				expect(clientWith(Grant{LedgerWrite, ""}), "m/", false)
 			case name == "Merchant.region", strings.HasSuffix(name, "Request.prefix"):
 				expect(clientWith(Grant{LedgerWrite, "m/"}), "m/", true)
 				expect(clientWith(Grant{LedgerWrite, "m/"}), "z", false)

@@ -19,7 +19,7 @@ func broken(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrBroken, fmt.Sprintf(format, args...))
 }
 
-// Judge follows Stop, once the cluster is whole. It checks each transfer's dates, and then as CheckClosed does.
+// Judge follows Stop, once the cluster is whole. It checks each transfer's dates and each account's rules, and then as CheckClosed does.
 func (r *Run) Judge(ctx context.Context, books Books) error {
 	entries, err := r.readEntries(ctx, books)
 	if err != nil {
@@ -29,6 +29,9 @@ func (r *Run) Judge(ctx context.Context, books Books) error {
 		if err := t.judge(entries); err != nil {
 			return err
 		}
+	}
+	if err := r.judgeRules(entries); err != nil {
+		return err
 	}
 	for _, c := range r.closes {
 		for i, m := range r.accounts {
@@ -44,6 +47,18 @@ func (r *Run) Judge(ctx context.Context, books Books) error {
 		}
 	}
 	return r.CheckClosed(ctx, books, time.Now())
+}
+
+func (r *Run) judgeRules(entries entriesByID) error {
+	for i, m := range r.accounts {
+		for _, e := range entries[m] {
+			frozen := i == 0 && slices.ContainsFunc(r.freezes, func(f freeze) bool { return f.from < e.Seq && e.Seq <= f.to })
+			if e.Balance < floorOf(m) || frozen && e.Amount < 0 {
+				return broken("entry %d of %s took %d and left %d, against its floor or a freeze", e.Seq, m.Name(), -e.Amount, e.Balance)
+			}
+		}
+	}
+	return nil
 }
 
 // CheckClosed checks the days that had been closed before a time. Their balances must add up to zero and be as they
@@ -107,7 +122,7 @@ func (t *transfer) judge(entries entriesByID) error {
 	switch refused := errors.Is(t.err, ledger.ErrPeriodClosed); {
 	case refused && (t.Effective == 0 || t.Effective > t.begun):
 		return broken("transfer %s was refused for %v, when no day after %v had been closed", t.ID, t.Effective, t.begun)
-	case refused && len(dates) > 0, t.err == nil && len(dates) < len(t.Legs):
+	case (refused || errors.Is(t.err, ledger.ErrDeclined)) && len(dates) > 0, t.err == nil && len(dates) < len(t.Legs):
 		return broken("transfer %s ended with %v, and has %d of its %d legs", t.ID, t.err, len(dates), len(t.Legs))
 	case len(dates) == 0:
 	case slices.Min(dates) != slices.Max(dates), dates[0] == 0, t.Effective != 0 && dates[0] != t.Effective:

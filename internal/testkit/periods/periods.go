@@ -1,4 +1,4 @@
-// Package periods makes transfers while days end and are closed, and then judges the books.
+// Package periods makes transfers while days end and are closed, and while accounts have floors and are frozen. It then judges the books.
 //
 // Its accounts are its own, but the days that it closes are closed for the whole cluster.
 package periods
@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"sync"
@@ -21,13 +22,20 @@ const (
 	// Currency is the code that ISO 4217 keeps for tests.
 	Currency = "XTS"
 	accounts = 9
+	// Every third account stores a floor that it meets often, and the first is frozen now and then.
+	floor = -2000
+	// freezeTime is about how long that is frozen, and half of how long it is not.
+	freezeTime = 300 * time.Millisecond
 	// timeout is how long one call may take.
 	timeout = 15 * time.Second
 )
 
 // Books is the part of a ledger.Ledger that a run uses.
 type Books interface {
-	Open(context.Context, ledger.Merchant, string) (ledger.Account, error)
+	OpenWithFloor(context.Context, ledger.Merchant, string, int64) (ledger.Account, error)
+	Account(context.Context, ledger.Merchant) (ledger.Account, error)
+	Freeze(context.Context, ledger.Merchant) (ledger.Account, error)
+	Unfreeze(context.Context, ledger.Merchant) (ledger.Account, error)
 	Transfer(context.Context, ledger.Transfer) ([]ledger.Receipt, error)
 	ClosePeriod(context.Context, ledger.Date) (ledger.Books, error)
 	BalanceAt(context.Context, ledger.Merchant, ledger.Date) (int64, error)
@@ -59,6 +67,18 @@ type Run struct {
 	// next is the day to which transfers are backdated, and begun the last whose close has begun.
 	next, begun ledger.Date
 	closes      []closing
+	// freezes has runs of the first account's entries that were made while it was frozen.
+	freezes []freeze
+}
+
+// freeze is the entries after from, up to to.
+type freeze struct{ from, to int64 }
+
+func floorOf(m ledger.Merchant) int64 {
+	if m.Number%3 == 0 {
+		return floor
+	}
+	return math.MinInt64
 }
 
 // transfer is a call, and what its caller was told.
@@ -86,7 +106,7 @@ func Start(ctx context.Context, cfg Config, books ...Books) (*Run, error) {
 		m := ledger.Merchant{Region: fmt.Sprintf("%s/{%08d~periods%x", cfg.Regions[beside*len(cfg.Regions)/cfg.Merchants], beside, cfg.Seed), Number: uint32(i)}
 		r.accounts = append(r.accounts, m)
 		opens.Go(func() error {
-			_, err := books[0].Open(ctx, m, Currency)
+			_, err := books[0].OpenWithFloor(ctx, m, Currency, floorOf(m))
 			return err
 		})
 	}
@@ -104,11 +124,35 @@ func Start(ctx context.Context, cfg Config, books ...Books) (*Run, error) {
 			}
 		})
 	}
+	callers.Go(func() {
+		for sending.Err() == nil {
+			r.freezeAWhile(ctx, books[0])
+			time.Sleep(2 * freezeTime)
+		}
+	})
 	r.Stop = func() {
 		stop()
 		callers.Wait()
 	}
 	return r, nil
+}
+
+// freezeAWhile learns nothing if a call fails. The account may then stay frozen until the next time.
+func (r *Run) freezeAWhile(ctx context.Context, books Books) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	before, err := books.Freeze(ctx, r.accounts[0])
+	if err != nil {
+		return
+	}
+	time.Sleep(freezeTime)
+	// An earlier call that has failed may yet unfreeze it, but only a later one can freeze it again.
+	if after, err := books.Account(ctx, r.accounts[0]); err == nil && after.Frozen {
+		r.mu.Lock()
+		r.freezes = append(r.freezes, freeze{before.Entries, after.Entries})
+		r.mu.Unlock()
+	}
+	_, _ = books.Unfreeze(ctx, r.accounts[0])
 }
 
 func (r *Run) send(ctx context.Context, books Books, dice *rand.Rand) {
@@ -162,7 +206,11 @@ func (r *Run) balancesAt(ctx context.Context, books Books, day ledger.Date) ([]i
 }
 
 // Report counts what a run's callers were told.
-type Report struct{ Posted, PeriodClosed, Failed, Closes int }
+type Report struct {
+	Posted, PeriodClosed, Declined, Frozen, Failed, Closes int
+	// Failure is the last of those that failed.
+	Failure error
+}
 
 // Report follows Stop.
 func (r *Run) Report() Report {
@@ -173,8 +221,12 @@ func (r *Run) Report() Report {
 			report.Posted++
 		case errors.Is(t.err, ledger.ErrPeriodClosed):
 			report.PeriodClosed++
+		case errors.Is(t.err, ledger.ErrDeclined):
+			report.Declined++
+		case errors.Is(t.err, ledger.ErrFrozen):
+			report.Frozen++
 		default:
-			report.Failed++
+			report.Failed, report.Failure = report.Failed+1, t.err
 		}
 	}
 	return report
