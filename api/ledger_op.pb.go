@@ -270,6 +270,8 @@ const (
 	Obstacle_OBSTACLE_CURRENCY Obstacle = 13
 	// The leg's hold is not as LegOp.hold_trace says, has expired, or is too small.
 	Obstacle_OBSTACLE_HOLD Obstacle = 14
+	// The holder's node has met an error that the posts before this one have no part in. Sending the rest again tells it.
+	Obstacle_OBSTACLE_ASK_AGAIN Obstacle = 17
 	// The effective date has yet to come.
 	Obstacle_OBSTACLE_FUTURE Obstacle = 20
 	Obstacle_OBSTACLE_FROZEN Obstacle = 21
@@ -295,6 +297,7 @@ var (
 		12: "OBSTACLE_DAMAGE",
 		13: "OBSTACLE_CURRENCY",
 		14: "OBSTACLE_HOLD",
+		17: "OBSTACLE_ASK_AGAIN",
 		20: "OBSTACLE_FUTURE",
 		21: "OBSTACLE_FROZEN",
 		22: "OBSTACLE_STRICT",
@@ -315,6 +318,7 @@ var (
 		"OBSTACLE_DAMAGE":         12,
 		"OBSTACLE_CURRENCY":       13,
 		"OBSTACLE_HOLD":           14,
+		"OBSTACLE_ASK_AGAIN":      17,
 		"OBSTACLE_FUTURE":         20,
 		"OBSTACLE_FROZEN":         21,
 		"OBSTACLE_STRICT":         22,
@@ -2528,7 +2532,7 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x10VERDICT_DECLINED\x10\x01\x12\x16\n" +
 	"\x12VERDICT_OVERFLOWED\x10\x02\x12\x14\n" +
 	"\x10VERDICT_CONFLICT\x10\x03\x12\x19\n" +
-	"\x15VERDICT_PERIOD_CLOSED\x10\x14*\x8f\x03\n" +
+	"\x15VERDICT_PERIOD_CLOSED\x10\x14*\xa7\x03\n" +
 	"\bObstacle\x12\x11\n" +
 	"\rOBSTACLE_NONE\x10\x00\x12\x13\n" +
 	"\x0fOBSTACLE_CLOSED\x10\x01\x12\x13\n" +
@@ -2545,7 +2549,8 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x11OBSTACLE_FORMAT_1\x10\v\x12\x13\n" +
 	"\x0fOBSTACLE_DAMAGE\x10\f\x12\x15\n" +
 	"\x11OBSTACLE_CURRENCY\x10\r\x12\x11\n" +
-	"\rOBSTACLE_HOLD\x10\x0e\x12\x13\n" +
+	"\rOBSTACLE_HOLD\x10\x0e\x12\x16\n" +
+	"\x12OBSTACLE_ASK_AGAIN\x10\x11\x12\x13\n" +
 	"\x0fOBSTACLE_FUTURE\x10\x14\x12\x13\n" +
 	"\x0fOBSTACLE_FROZEN\x10\x15\x12\x13\n" +
 	"\x0fOBSTACLE_STRICT\x10\x16B$Z\"tallybrook.example/leasekeeper/apib\x06proto3"

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,7 +94,7 @@ func (l *Ledger) postInOrder(ctx context.Context, posts []MerchantPosting, posit
 	}
 	open, postings := make([]int, 0, len(positions)), make([]Posting, 0, len(positions))
 	for _, i := range positions {
-		if outcomes[i].Err = posts[i].Check(m); outcomes[i].Err == nil {
+		if outcomes[i].Err = cmp.Or(posts[i].Check(m), l.checkEffective(ctx, posts[i].Effective)); outcomes[i].Err == nil {
 			open, postings = append(open, i), append(postings, posts[i].Posting)
 		}
 	}

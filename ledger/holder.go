@@ -284,6 +284,7 @@ func (s *submission) clear(ctx context.Context, posted *api.Posted, p submitted)
 	switch posted.Obstacle {
 	case api.Obstacle_OBSTACLE_ARCHIVE:
 		// The answer has told the latest round.
+	case api.Obstacle_OBSTACLE_ASK_AGAIN:
 	case api.Obstacle_OBSTACLE_REVISION:
 		// If that is only due to very many writes, the answer has told a later revision, but the caller has yet to see it.
 		if s.before != 0 {

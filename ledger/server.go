@@ -78,12 +78,18 @@ func (s Server) post(ctx context.Context, m Merchant, call *api.Posts, writer ui
 	if begun.GetObstacle() == api.Obstacle_OBSTACLE_ARCHIVE {
 		s.l.rounds.set(m, begun.Copied)
 	}
-	if err := rest.run(ctx); err != nil {
-		return nil, afterSomePosts(rest.mayHavePosted && rest.ordered, err)
-	}
+	err := rest.run(ctx)
 	posted := &api.Posted{Answers: slices.Clone(begun.GetAnswers()), Added: begun.GetAdded() + rest.added, Holding: s.l.holding.get(m)}
 	for _, first := range firsts[done:] {
+		if !first.given {
+			break
+		}
 		posted.Answers = append(posted.Answers, first.proto())
+	}
+	if err != nil && (len(posted.Answers) == 0 || stopsEveryPost(err)) {
+		return nil, afterSomePosts(rest.mayHavePosted && rest.ordered, err)
+	} else if len(posted.Answers) < len(call.Posts) {
+		posted.Obstacle = api.Obstacle_OBSTACLE_ASK_AGAIN
 	}
 	return posted, nil
 }
