@@ -1795,10 +1795,8 @@ func (x *LegCall) GetHint() *AccountHint {
 }
 
 type AccountHint struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Currency string                 `protobuf:"bytes,1,opt,name=currency,proto3" json:"currency,omitempty"`
-	// The account has had a hold.
-	Holding       bool `protobuf:"varint,2,opt,name=holding,proto3" json:"holding,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Currency      string                 `protobuf:"bytes,1,opt,name=currency,proto3" json:"currency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1838,13 +1836,6 @@ func (x *AccountHint) GetCurrency() string {
 		return x.Currency
 	}
 	return ""
-}
-
-func (x *AccountHint) GetHolding() bool {
-	if x != nil {
-		return x.Holding
-	}
-	return false
 }
 
 // OlderCall asks for one page of a list, from the entry with the number last, which has been archived.
@@ -2464,10 +2455,9 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x06amount\x18\x02 \x01(\x12R\x06amount\x12\x19\n" +
 	"\x05floor\x18\x03 \x01(\x12H\x00R\x05floor\x88\x01\x01\x12/\n" +
 	"\x04hint\x18\x04 \x01(\v2\x1b.leasekeeper.v1.AccountHintR\x04hintB\b\n" +
-	"\x06_floor\"C\n" +
+	"\x06_floor\")\n" +
 	"\vAccountHint\x12\x1a\n" +
-	"\bcurrency\x18\x01 \x01(\tR\bcurrency\x12\x18\n" +
-	"\aholding\x18\x02 \x01(\bR\aholding\"R\n" +
+	"\bcurrency\x18\x01 \x01(\tR\bcurrency\"R\n" +
 	"\tOlderCall\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\x03R\x04last\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1b\n" +

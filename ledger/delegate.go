@@ -54,13 +54,12 @@ func (l *Ledger) delegateTransfer(ctx context.Context, t Transfer, payer int, ho
 
 // hint returns what is remembered of m.
 func (l *Ledger) hint(m Merchant) *api.AccountHint {
-	return &api.AccountHint{Currency: l.currencies.get(m), Holding: l.holding.get(m)}
+	return &api.AccountHint{Currency: l.currencies.get(m)}
 }
 
 func (l *Ledger) takeHint(m Merchant, hint *api.AccountHint) {
 	if len(hint.GetCurrency()) == len("EUR") {
 		l.currencies.set(m, hint.Currency)
-		l.holding.set(m, hint.Holding)
 	}
 }
 

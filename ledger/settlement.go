@@ -115,8 +115,13 @@ func (s *settlement) receipts() []Receipt {
 	return receipts
 }
 
-func (s *settlement) countBlocked() int {
-	return len(slices.DeleteFunc(slices.Clone(s.legs), func(g *leg) bool { return g.blocked == nil }))
+func (s *settlement) countBlocked() (blocked int) {
+	for _, g := range s.legs {
+		if g.blocked != nil {
+			blocked++
+		}
+	}
+	return blocked
 }
 
 // advance makes the write that the legs' state calls for, if there is one.
@@ -183,14 +188,15 @@ func (s *settlement) unanswered() []*leg {
 	return slices.DeleteFunc(slices.Clone(s.legs), func(g *leg) bool { return g.answer != nil })
 }
 
-// guessCurrencies gives each leg the currency that is remembered for its account, or else for another leg's,
-// and reports whether the legs then add up. So a payment with a fee needs no read, even between accounts never seen before.
+// guessCurrencies gives each leg the currency that is remembered for its account, or else for another leg's, or else
+// for all accounts, and reports whether the legs then add up. So a payment seldom needs a read.
 func (s *settlement) guessCurrencies() bool {
 	var usual string
 	for _, g := range s.legs {
 		g.currency = s.l.currencies.get(g.m)
 		usual = cmp.Or(usual, g.currency)
 	}
+	usual = cmp.Or(usual, s.l.currencies.sole())
 	for _, g := range s.legs {
 		g.currency = cmp.Or(g.currency, usual)
 	}
@@ -198,6 +204,9 @@ func (s *settlement) guessCurrencies() bool {
 }
 
 func (s *settlement) checkSums() error {
+	if !slices.ContainsFunc(s.legs, func(g *leg) bool { return g.currency != s.legs[0].currency }) {
+		return nil // Transfer.Check has added them up.
+	}
 	sums := map[string]*total{}
 	for _, g := range s.legs {
 		if sums[g.currency] == nil {
@@ -218,6 +227,9 @@ func (s *settlement) checkSums() error {
 
 // each calls look for all of legs at once.
 func (s *settlement) each(legs []*leg, look func(int, *leg) error) error {
+	if len(legs) == 1 {
+		return look(0, legs[0])
+	}
 	looks := s.l.together()
 	for i, g := range legs {
 		looks.Go(func() error { return look(i, g) })
@@ -228,7 +240,12 @@ func (s *settlement) each(legs []*leg, look func(int, *leg) error) error {
 // findAnswers looks for the answers that are still missing, in the archives and, if asked to read them, in the accounts.
 func (s *settlement) findAnswers(ctx context.Context, read bool) error {
 	brokeAFloor := slices.ContainsFunc(s.legs, func(g *leg) bool { return !g.tentative })
-	return s.each(s.unanswered(), func(_ int, g *leg) error {
+	legs := s.unanswered()
+	if !read && s.typed {
+		// This is the first attempt, which needs nothing from an account that has no archive.
+		legs = slices.DeleteFunc(legs, func(g *leg) bool { return s.l.rounds.get(g.m) == 0 })
+	}
+	return s.each(legs, func(_ int, g *leg) error {
 		if read {
 			if err := s.read(ctx, g); err != nil || g.answer != nil {
 				return err

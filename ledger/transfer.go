@@ -1,13 +1,14 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"math/big"
 	"slices"
-	"strings"
+	"strconv"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/rules/account"
@@ -106,12 +107,18 @@ const transferNameBytes = account.TransferNameBytes
 // name stands for all of t's legs, and for the key of any hold that it captures. It starts the stored data of each leg. Without it, a
 // transfer that shared an ID and one leg with an earlier one would pass for a repeat whose other legs a recovery had lost.
 func (t Transfer) name(holdKey string) string {
-	lines := make([]string, len(t.Legs))
+	lines, room := make([][]byte, len(t.Legs)), make([]byte, 0, 256)
 	for i, leg := range t.Legs {
-		lines[i] = fmt.Sprintf("%v%d\n", leg.Merchant, leg.Amount)
+		start := len(room)
+		room = append(strconv.AppendInt(append(leg.Merchant.appendKeys(room), '}'), leg.Amount, 10), '\n')
+		lines[i] = room[start:]
 	}
-	slices.Sort(lines)
-	sum := sha256.Sum256(fmt.Appendf(nil, "%x\n%s%s", t.ID, strings.Join(lines, ""), holdKey))
+	slices.SortFunc(lines, bytes.Compare)
+	text := append(hex.AppendEncode(room[len(room):], []byte(t.ID)), '\n')
+	for _, line := range lines {
+		text = append(text, line...)
+	}
+	sum := sha256.Sum256(append(text, holdKey...))
 	return hex.EncodeToString(sum[:transferNameBytes/2])
 }
 

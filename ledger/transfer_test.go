@@ -188,3 +188,32 @@ func TestATransferWithAKnownAccountIsOneRequest(t *testing.T) {
 		}
 	}
 }
+
+func TestATransferBetweenNewAccountsReadsNothingWhileThereIsOneCurrency(t *testing.T) {
+	w, next := newTwin(t, typed), uint32(0)
+	requestsOf := func(currency string) (requests int) {
+		from, to := Merchant{"east", next}, Merchant{"west", next}
+		next++
+		for _, m := range []Merchant{from, to} {
+			_, err := New(w.kv).Open(t.Context(), m, currency)
+			check(t, err)
+		}
+		counting := client.Through(func(ctx context.Context, req *api.Request) (*api.Response, error) {
+			requests++
+			return w.do(ctx, req)
+		})
+		w.books.kv, w.books.transactor = counting, counting.(client.Transactor)
+		_, err := w.books.Transfer(t.Context(), Transfer{ID: "t", Legs: []Leg{{Merchant: from, Amount: -1}, {Merchant: to, Amount: 1}}})
+		check(t, err)
+		return requests
+	}
+	// A wrong guess costs one more transaction, and is the last.
+	for i, step := range []struct {
+		currency string
+		requests int
+	}{{"EUR", 3}, {"EUR", 1}, {"USD", 4}, {"EUR", 3}} {
+		if got := requestsOf(step.currency); got != step.requests {
+			t.Errorf("transfer %d took %d requests, not %d", i, got, step.requests)
+		}
+	}
+}
