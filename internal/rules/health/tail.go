@@ -12,7 +12,6 @@ const (
 	// burst of writes that is over within a second does not show in it.
 	probeSpan, probeSpans = time.Second, 3
 	// One node is clearly slower than another once its tail is over twice the other's, plus slowMargin.
-	// Half of that margin keeps it so.
 	slowMargin = 20 * time.Millisecond
 	// untoldTail stands for that of a node which reports none, as those of release 0.4 do not.
 	// Beside them, only a node with a tail of over 120 ms is slow.
@@ -64,7 +63,16 @@ type Promptness struct {
 
 // Outpaces reports whether a lease on a slow node would be clearly better off with p, which adds detour to each of its requests.
 func (p Promptness) Outpaces(slow Promptness, detour time.Duration) bool {
-	return slow.Tail > 2*p.Tail+slowMargin/2+detour
+	return slow.Tail > limitBeside(p.Tail, true)+detour
+}
+
+// limitBeside returns the longest tail that is not clearly slower than the given one. Half of the difference keeps
+// a node slow, since it is quicker without its leases, and its neighbours are slower with them.
+func limitBeside(tail time.Duration, wasSlow bool) time.Duration {
+	if wasSlow {
+		return tail + (tail+slowMargin)/2
+	}
+	return 2*tail + slowMargin
 }
 
 // Field is the peers with which a node compares itself.
@@ -77,15 +85,15 @@ type Field struct {
 
 // outpaces reports whether a node with the given tail is clearly slower than most of its region, and among the slowest
 // third there. Past that third, its leases would have to leave the region, and it must be slow enough to pay for that.
-func (f Field) outpaces(tail, margin time.Duration) bool {
+func (f Field) outpaces(tail time.Duration, wasSlow bool) bool {
 	slower := 0
 	for _, other := range f.Home {
 		if other >= tail {
 			slower++
 		}
 	}
-	return slower < (len(f.Home)+2)/3 && tail > 2*median(f.Home)+margin ||
-		len(f.Abroad) > 0 && tail > 2*median(slices.Concat(f.Home, f.Abroad))+margin+f.Detour
+	return slower < (len(f.Home)+2)/3 && tail > limitBeside(median(f.Home), wasSlow) ||
+		len(f.Abroad) > 0 && tail > limitBeside(median(slices.Concat(f.Home, f.Abroad)), wasSlow)+f.Detour
 }
 
 // median returns the greater of two that are in the middle. It reorders tails.
@@ -104,11 +112,8 @@ type Slowness struct {
 
 // Judge runs on each tick. explained means that the node's own work accounts for its tail, and would follow its leases.
 func (s *Slowness) Judge(tail time.Duration, peers Field, holding, explained bool, now clock.Mono) {
-	inSpell, margin := s.spell.Degraded(now), slowMargin
-	if inSpell {
-		margin /= 2
-	}
-	outpaced := (inSpell || !explained) && peers.outpaces(tail, margin)
+	inSpell := s.spell.Degraded(now)
+	outpaced := (inSpell || !explained) && peers.outpaces(tail, inSpell)
 	// A node that has no leases, and is slow while it catches up, may have them as soon as that is over.
 	s.spell.Judge(outpaced && (holding || inSpell), holding, now)
 	if s.slow = outpaced || s.spell.Degraded(now); outpaced || !s.slow {

@@ -92,10 +92,10 @@ func TestASlowNodeStaysSoUntilItHasBeenQuickForAWhile(t *testing.T) {
 	if !slowAfter(Tick, time.Second, false, false) || slowAfter(Tick, 5*ms, false, false) {
 		t.Error("a node that has held no lease is not slow for just as long as its tail lasts")
 	}
-	if !slowAfter(Tick, 31*ms, true, false) || !slowAfter(time.Hour, 21*ms, false, false) {
+	if !slowAfter(Tick, 31*ms, true, false) || !slowAfter(time.Hour, 18*ms, false, false) {
 		t.Error("a node that is a little quicker without its leases is taken for cured")
 	}
-	if !slowAfter(minDegraded-Tick, 20*ms, false, false) || s.Promptness().Tail != 21*ms || slowAfter(Tick, 20*ms, false, false) {
+	if !slowAfter(minDegraded-Tick, 17*ms, false, false) || s.Promptness().Tail != 18*ms || slowAfter(Tick, 17*ms, false, false) {
 		t.Errorf("a cured node does not keep its verdict for exactly %v", minDegraded)
 	}
 }
