@@ -108,7 +108,7 @@ func FirstInLine(r *Range, nodes Nodes) bool {
 // Every follower works out nearly the same order, so votes are seldom split.
 func rank(r *Range, nodes Nodes) (ahead int, first ranges.Replica) {
 	for _, other := range r.Desc.Replicas {
-		if !other.Votes() || other.ID == r.Leader.ID || other.ID == r.Self.ID || Suspected(nodes(other.Node).Quiet) {
+		if !other.Votes() || other.ID == r.Leader.ID || other.ID == r.Self.ID || other.ID == r.Outrun || Suspected(nodes(other.Node).Quiet) {
 			continue
 		}
 		if compareCandidates(r, nodes, other, r.Self) < 0 {

@@ -189,6 +189,14 @@ func TestSlowHolder(t *testing.T) {
 	})
 }
 
+func TestACandidateWithTooShortALogHasHadItsTurn(t *testing.T) {
+	s := newScene(3, 1)
+	s.Heirs = lease.Heirs{2, 3}
+	if s.Outrun = 2; !FirstInLine(&s.Range, s.node) {
+		t.Error("the next in line still waits for it")
+	}
+}
+
 func TestASlowNodeIsLastInLine(t *testing.T) {
 	for self, want := range map[int]bool{2: false, 3: true} {
 		s := newScene(self, 1)

@@ -19,3 +19,13 @@ func TestAFaultDuringAMoveCostsLittleMoreThanAnyOther(t *testing.T) {
 		}
 	}
 }
+
+// The heir hears the holder's heartbeats and not its last entries, so it loses its election.
+func TestVotersDoNotWaitAgainForAnHeirThatTheyHaveRefused(t *testing.T) {
+	t.Parallel()
+	said := words(t, "cluster busy=yes; name H holder east/{00}; name E replica east/{00} east; routers; series add east/{00} east every=4ms; advance 3s; "+
+		"drop-large H -> E 130; advance 100ms; kill H; advance 540ms; holder east/{00}")
+	if said[0] == "east/{00} is not served" {
+		t.Errorf("540 ms after its holder was killed, %s", said[0])
+	}
+}
