@@ -55,8 +55,8 @@ type Options struct {
 	// Timeout bounds each request whose context has no deadline. It defaults
 	// to 15 s.
 	Timeout time.Duration
-	// Lazy suits a program that makes few requests. It then loads no routes ahead
-	// of need, until it has proved to be busy after all.
+	// Lazy suits a program that makes few requests. Dial then does not load the first
+	// page of routes. Any client loads the others only once it has proved to be busy.
 	Lazy bool
 	// Connect, if set, opens every connection in place of plain TCP, as for a proxy.
 	// TLS goes on top of what it returns.
@@ -118,8 +118,8 @@ type Result struct {
 // Dial connects to the cluster through any of addrs, each a host and port, and
 // learns the other nodes from there. It fails if none of them answers.
 //
-// It does not wait for routes, which are loaded in the background. A request that
-// has none goes through a nearby node.
+// It does not wait for routes. A request that has none goes through a nearby node, and
+// a busy client loads those that it needs in the background.
 func Dial(ctx context.Context, addrs []string, opts Options) (*Client, error) {
 	if len(addrs) == 0 {
 		return nil, errors.New("no address to dial: give at least one HOST:PORT")

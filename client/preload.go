@@ -9,16 +9,18 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/routes"
 	"tallybrook.example/leasekeeper/internal/gateway/router"
 )
 
 const (
-	// eagerRoutes are loaded ahead of need. The rest of a larger cluster's come as keys need them.
-	eagerRoutes = 128 << 10
-	// A lazy client loads pages once it has sent this many requests with no route.
-	lazyMisses = 64
+	// eagerRoutes are loaded ahead of need. They fit in one page, and are all that a small cluster has.
+	eagerRoutes = 2048
+	// The rest come one at a time with answers, or by the page once busyMisses requests have had no route within busyWindow.
+	// A quieter client goes through one node in any case, since it wants no holder often enough to connect to it.
+	busyMisses, busyWindow = 64, 5 * time.Second
 	// After a page that failed or was empty the loader rests, twice as long each time.
 	firstRest, longestRest = 100 * time.Millisecond, 10 * time.Second
 )
@@ -72,7 +74,9 @@ type loader struct {
 
 	mu      sync.Mutex
 	running bool
-	misses  int
+	// misses counts the requests that have had no route since the given time.
+	misses int
+	since  clock.Mono
 	// wanted is the latest key that had no route, if pending is set.
 	wanted  []byte
 	pending bool
@@ -85,8 +89,11 @@ type loader struct {
 // missed is called under the router's lock, so the loader never calls the router under its own.
 func (l *loader) missed(key []byte) {
 	l.mu.Lock()
+	if now := clock.Monotonic(); now.Sub(l.since) > busyWindow {
+		l.misses, l.since = 0, now
+	}
 	l.misses++
-	worthwhile := !l.lazy || l.misses > lazyMisses
+	worthwhile := l.misses > busyMisses
 	if worthwhile {
 		l.wanted, l.pending = key, true
 	}
