@@ -43,8 +43,9 @@ type Router struct {
 	mu               sync.Mutex
 	spaces           map[api.Space]*directory
 	destinations     map[ranges.NodeID]*destination
-	destinationsKept int    // by the last forgetDeparted
-	calls            roster // unfinished and not resting
+	active           map[ranges.NodeID]*destination // those with a stream or an attempt, which are all that sweeps tend
+	destinationsKept int                            // by the last forgetDeparted
+	calls            roster                         // unfinished and not resting
 	resting          resting
 	ended            *call          // finished, with callbacks that unlock has yet to run
 	roused           []*destination // with goroutines that unlock has yet to wake
@@ -64,7 +65,8 @@ type Router struct {
 func New(cfg Config) *Router {
 	cfg.Timeout = cmp.Or(cfg.Timeout, DefaultTimeout)
 	r := &Router{
-		cfg: cfg, destinations: map[ranges.NodeID]*destination{}, ids: newIDSource(cfg.Host), unsent: unsentGets{},
+		cfg: cfg, destinations: map[ranges.NodeID]*destination{}, active: map[ranges.NodeID]*destination{},
+		ids: newIDSource(cfg.Host), unsent: unsentGets{},
 		spaces: map[api.Space]*directory{
 			api.Space_SPACE_USER:   newDirectory(),
 			api.Space_SPACE_SYSTEM: newDirectory(),
