@@ -55,8 +55,8 @@ type Options struct {
 	// Timeout bounds each request whose context has no deadline. It defaults
 	// to 15 s.
 	Timeout time.Duration
-	// Lazy suits a program that makes few requests. Dial then does not load the first
-	// page of routes. Any client loads the others only once it has proved to be busy.
+	// Lazy suits a program that makes few requests. It then loads no routes ahead of need.
+	// Any other client loads one page, and the rest once it has proved to be busy.
 	Lazy bool
 	// Connect, if set, opens every connection in place of plain TCP, as for a proxy.
 	// TLS goes on top of what it returns.

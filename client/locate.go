@@ -18,6 +18,8 @@ import (
 const (
 	// askNextAfter is how long one node has to answer before another is asked too.
 	askNextAfter = 300 * time.Millisecond
+	// loadNextAfter replaces it for a page that nothing waits for. The node is then more likely busy than gone.
+	loadNextAfter = 3 * time.Second
 	// raceNextAfter replaces it in Dial. A node in the same region answers in about this time, so
 	// the nearest wins, and few others are troubled. Only the first maxRaced are asked so soon.
 	raceNextAfter, maxRaced = 10 * time.Millisecond, 12
@@ -64,7 +66,7 @@ func shuffled(addrs []string) []string {
 // race is the first lookup. Later ones start with some nodes of the given region, or
 // else of the winner's, so that no node has to serve every client.
 func (l *locator) race(ctx context.Context, req *api.LocateRequest, region string) (*api.LocateResponse, error) {
-	page, err := l.askInTurn(ctx, req, maxRaced)
+	page, err := l.askInTurn(ctx, req, maxRaced, askNextAfter)
 	var near []string
 	for _, node := range page.GetNodes() {
 		if node.Addr != "" && node.Region == cmp.Or(region, page.Nodes[0].Region) {
@@ -82,11 +84,11 @@ func (l *locator) race(ctx context.Context, req *api.LocateRequest, region strin
 }
 
 func (l *locator) locate(ctx context.Context, req *api.LocateRequest) (*api.LocateResponse, error) {
-	return l.askInTurn(ctx, req, 0)
+	return l.askInTurn(ctx, req, 0, askNextAfter)
 }
 
 // askInTurn asks one node after another until any answers, the first `raced` of them in quick succession.
-func (l *locator) askInTurn(ctx context.Context, req *api.LocateRequest, raced int) (*api.LocateResponse, error) {
+func (l *locator) askInTurn(ctx context.Context, req *api.LocateRequest, raced int, patience time.Duration) (*api.LocateResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	cluster := l.clusterID()
@@ -103,7 +105,7 @@ func (l *locator) askInTurn(ctx context.Context, req *api.LocateRequest, raced i
 		if asked < len(addrs) {
 			addr := addrs[asked]
 			asked++
-			wait := askNextAfter
+			wait := patience
 			if asked < raced {
 				wait = raceNextAfter
 			}

@@ -16,10 +16,11 @@ import (
 )
 
 const (
-	// eagerRoutes are loaded ahead of need. They fit in one page, and are all that a small cluster has.
-	eagerRoutes = 2048
-	// The rest come one at a time with answers, or by the page once busyMisses requests have had no route within busyWindow.
-	// A quieter client goes through one node in any case, since it wants no holder often enough to connect to it.
+	// A new client loads firstRoutes, which fit in one page and are all that a small cluster has. A busy one loads
+	// busyRoutes ahead of need. The rest of a larger cluster's come as keys need them.
+	firstRoutes, busyRoutes = 2048, 128 << 10
+	// A client is busy once busyMisses requests have had no route within busyWindow. A quieter one learns routes from
+	// answers. It goes through one node in any case, since it wants no holder often enough to connect to it.
 	busyMisses, busyWindow = 64, 5 * time.Second
 	// After a page that failed or was empty the loader rests, twice as long each time.
 	firstRest, longestRest = 100 * time.Millisecond, 10 * time.Second
@@ -29,9 +30,9 @@ const (
 func (c *Client) Preload(ctx context.Context, span Span) error {
 	end := []byte(span.End)
 	for key := []byte(span.Start); ; {
-		page, err := c.loadPage(ctx, &api.LocateRequest{Key: key, End: end, Cached: true})
+		page, err := c.loadPage(ctx, &api.LocateRequest{Key: key, End: end, Cached: true}, askNextAfter)
 		if errors.Is(err, errNoRoute) {
-			page, err = c.loadPage(ctx, &api.LocateRequest{Key: key})
+			page, err = c.loadPage(ctx, &api.LocateRequest{Key: key}, askNextAfter)
 		}
 		if err != nil {
 			return fmt.Errorf("%w: no node could give the route for %q: %w", ErrUnavailable, key, err)
@@ -45,11 +46,11 @@ func (c *Client) Preload(ctx context.Context, span Span) error {
 var errNoRoute = errors.New("the range is not listed yet")
 
 // loadPage caches a page, which has the route of req's key unless there is an error.
-func (c *Client) loadPage(ctx context.Context, req *api.LocateRequest) (routes.Page, error) {
+func (c *Client) loadPage(ctx context.Context, req *api.LocateRequest, patience time.Duration) (routes.Page, error) {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	req.Limit = router.PageSize
-	answer, err := c.locator.locate(ctx, req)
+	answer, err := c.locator.askInTurn(ctx, req, 0, patience)
 	if err != nil {
 		return routes.Page{}, err
 	}
@@ -74,7 +75,7 @@ type loader struct {
 
 	mu      sync.Mutex
 	running bool
-	// misses counts the requests that have had no route since the given time.
+	// misses counts the requests that have had no route since the given time. It is never reset once it shows that the client is busy.
 	misses int
 	since  clock.Mono
 	// wanted is the latest key that had no route, if pending is set.
@@ -89,7 +90,7 @@ type loader struct {
 // missed is called under the router's lock, so the loader never calls the router under its own.
 func (l *loader) missed(key []byte) {
 	l.mu.Lock()
-	if now := clock.Monotonic(); now.Sub(l.since) > busyWindow {
+	if now := clock.Monotonic(); l.misses <= busyMisses && now.Sub(l.since) > busyWindow {
 		l.misses, l.since = 0, now
 	}
 	l.misses++
@@ -118,7 +119,7 @@ func (l *loader) run() {
 		if !more {
 			return
 		}
-		page, err := l.client.loadPage(l.ctx, &api.LocateRequest{Key: key, Cached: true})
+		page, err := l.client.loadPage(l.ctx, &api.LocateRequest{Key: key, Cached: true}, loadNextAfter)
 		if err != nil {
 			select {
 			case <-time.After(rest):
@@ -136,13 +137,14 @@ func (l *loader) run() {
 
 // next returns the key of the page to load. If there is none, the goroutine must end.
 func (l *loader) next() (key []byte, more bool) {
-	if !l.lazy && l.loaded < eagerRoutes {
+	if !l.lazy && l.loaded < busyRoutes {
 		if l.cursor, more = l.client.router.NextGap(l.cursor); !more {
-			l.loaded = eagerRoutes
+			l.loaded = busyRoutes
 		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	more = more && (l.loaded < firstRoutes || l.misses > busyMisses)
 	if l.pending {
 		l.pending = false
 		return l.wanted, true

@@ -154,6 +154,28 @@ func TestDialLoadsRoutesInTheBackground(t *testing.T) {
 	}
 }
 
+func TestOnlyABusyClientLoadsTheRoutesOfALargeCluster(t *testing.T) {
+	const ranges = 11_000 // more than a page of such short keys
+	c, key := manyRanges(t, ranges)
+	other := c.dialWith(client.Options{Lazy: true})
+	defer other.Close()
+	wantError(t, other.Preload(t.Context(), client.Span{}), nil)
+	kv := c.dialWith(client.Options{Region: "west"})
+	defer kv.Close()
+	time.Sleep(500 * time.Millisecond) // for a page that must not come
+	for i := range 20 {
+		want(t, "a quiet client's request went direct", wentDirect(t, c, kv, key(ranges-1-i)), false)
+	}
+	for i := 20; !wentDirect(t, c, kv, key(ranges-1-i)); i++ {
+		if i > 100 {
+			time.Sleep(20 * time.Millisecond)
+		}
+		if i == 600 {
+			t.Fatal("a busy client has not loaded the page that it needs")
+		}
+	}
+}
+
 // wires is a client's connections, which a test can count and silence.
 type wires struct {
 	mu    sync.Mutex
