@@ -23,6 +23,7 @@ type frameServer struct {
 	accepting, serving  context.Context
 	stopAccepting, stop context.CancelFunc
 	running             sync.WaitGroup
+	turns               framed.Turns
 }
 
 func newFrameServer(accepted <-chan net.Conn, security rpc.Security, vet rpc.Vet) *frameServer {
@@ -52,7 +53,7 @@ func (s *frameServer) start(handle FrameHandler) {
 
 func (s *frameServer) serve(raw net.Conn, handle FrameHandler) {
 	ctx, cancel := context.WithTimeout(s.serving, rpc.HandshakeTimeout)
-	conn, err := framed.Server(ctx, raw, s.security.Config())
+	conn, err := s.turns.Server(ctx, raw, s.security.Config())
 	cancel()
 	if err != nil || conn.Vet(s.vet) != nil {
 		return
