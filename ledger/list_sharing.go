@@ -5,6 +5,10 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/rules/stamp"
 )
 
 // The cache alone saves little just when it is needed. Each list in flight reads all that was posted
@@ -115,6 +119,10 @@ func (read *sharedRead) wait(ctx context.Context, patience time.Duration) *listi
 
 // shareNewest is readNewest, by a read that may serve other lists too.
 func (list *listing) shareNewest(ctx context.Context) error {
+	// On a node, a read goes with its sender's clock. One that shows a freeze must not be left behind.
+	if callers, _ := rpc.CallersClock(ctx); callers != 0 && stamp.SuggestsFreeze(callers, clock.System{}.Now().Wall) {
+		return list.readNewest(ctx)
+	}
 	first, mustSend := list.l.reads.join(ctx, list.m, list.limit)
 	if mustSend {
 		return list.sendShared(ctx, first)

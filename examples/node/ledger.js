@@ -111,6 +111,13 @@ function kindOf(method, request) {
   return `${method} ${[...new Set(legs.map((one) => one.merchant?.region))].sort()}`;
 }
 
+// A node that has been frozen together with its neighbours can tell only by its caller's clock, and would otherwise answer a stale balance.
+function withClock() {
+  const metadata = new grpc.Metadata();
+  metadata.set('leasekeeper-clock', String(Date.now()));
+  return metadata;
+}
+
 class Ledger {
   #nodes;
   #best = 0;
@@ -201,7 +208,7 @@ class Ledger {
           dropped++;
           stray = true;
         }
-        const copy = this.#nodes[index][method](request, { deadline }, (error, response) => {
+        const copy = this.#nodes[index][method](request, withClock(), { deadline }, (error, response) => {
           if (done || copies.get(index) !== copy) return;
           copies.delete(index);
           const kind = error?.metadata?.get('leasekeeper-error')[0];

@@ -34,6 +34,13 @@ test('a post that is slow at every node gets its receipt', async (t) => {
   await assert.doesNotReject(books.post(shop, sale));
 });
 
+test('each call tells the time', async (t) => {
+  const Balance = (call, reply) => reply(null, { balance: call.metadata.get('leasekeeper-clock')[0] });
+  const books = await connect(t, 0, { more: () => ({ Balance }) });
+  const before = Date.now(), told = await books.balance(shop);
+  assert.ok(before <= told && told <= Date.now(), `it told ${told}`);
+});
+
 test('closing ends the open calls, and later ones', async (t) => {
   const books = await connect(t, 400);
   await books.post(shop, sale);

@@ -23,6 +23,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/admission"
+	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/ledger"
 )
 
@@ -85,6 +86,9 @@ func (m *jsonMethod) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	ctx := grpc.NewContextWithServerTransportStream(r.Context(), call)
 	if addr, err := netip.ParseAddrPort(r.RemoteAddr); err == nil {
 		ctx = peer.NewContext(ctx, &peer.Peer{Addr: net.TCPAddrFromAddrPort(addr)}) // Admission shares the node out by address.
+	}
+	if given := r.Header.Get(rpc.ClockKey); given != "" {
+		ctx = metadata.NewIncomingContext(ctx, metadata.Pairs(rpc.ClockKey, given))
 	}
 	call.memory = m.arrive(ctx)
 	defer call.memory.End()

@@ -6,12 +6,14 @@
 
 **Cause.** Clients route their own requests, and nodes give each of them the same routes.
 
-**Open,** as `routes-show-range-starts`. A fix would have to cut every span to the caller's rights wherever it leaves a node: both forms of `Locate`, the range in each redirect, and the spans of recovery epochs, which are sealed.
-The Go client of 0.3 loads the whole directory, so it would also have to be tried against pages with gaps that never fill. Cutting `Locate` alone would stop a client from listing every start, but redirects would still show the two beside its own keys.
+**A first attempt** had `Locate` replace each bound that the caller may not read. Lookups of `secret/{41}` and `secret/{43}` still named different ranges, so a client could find the start by bisection, and it was taken out.
 
-We built that much: `Locate` replaced each bound that the caller may not read. The marked test passed, but lookups of `secret/{41}` and `secret/{43}` still named different ranges, so a client can find the start by bisection.
-It was taken out, since it hid nothing and gave clients spans that are not the ranges' own. Refusing such lookups is the next step to try, with the client of 0.3.
+**Fix.** A node cuts every span to the caller's rights as it leaves: both forms of `Locate`, the range in a redirect, the route that comes with a forwarded answer, and a recovery epoch before it is sealed. The ledger's rights count, so such a certificate still finds its holders.
+A response does not say which key it is about, so a span is cut to the hull of the caller's keys in it. That is still true of every key that it covers.
 
-A range's revision also counts the writes to all of its keys. Hiding that would take a range for each grant, and a certificate can be issued at any time.
+A lookup outside the rights is answered with one made-up range on the node itself, from one right to the next. Refusing it would break the client of 0.4, whose `Dial` asks for the empty key and whose `Preload` needs every page.
+That range has generation 1. So if a running client's certificate is renewed with wider rights, a range that has never split or moved does not replace it, and its requests take an extra hop.
 
-**Test.** `TestAClientLearnsNoKeyOutsideItsRightsFromRoutes` in `internal/node`, which fails if the key itself can be read.
+**What remains.** A range's revision counts the writes to all of its keys. Hiding that would take a range for each grant, and a certificate can be issued at any time. The text of errors was not searched for keys.
+
+**Tests.** `TestAClientLearnsNoKeyOutsideItsRightsFromRoutes` in `internal/node`, and `TestAnEpochIsCutToTheCallersRights` in `internal/gateway/server`.

@@ -19,6 +19,9 @@ The wall clock can only make a read wait, so no answer that was safe has come to
 
 The first idea was to believe any stamp that shows a freeze. But a sample that has waited in a queue makes its stamps look the same, so overload would have slowed reads further, and a new client has no sample. A wall clock that has waited in a queue is only behind.
 
+Other callers give their clock in the header `leasekeeper-clock`, and the node makes a stamp of it. Our own gRPC connections and the Node.js client send it.
+A list whose clock shows a freeze does not share another caller's read. On real processes, 36 of the 72 reads in three freezes were stale without the header, which was all that reached the holder, and none with it.
+
 ## Cost
 
 A stamp has 9 bytes more. Nodes of 0.3 ignore the field, but decode such a read by their slower path, which was not measured.
@@ -26,7 +29,7 @@ A caller whose clock is over 250 ms ahead of a node's waits for a heartbeat and 
 
 ## What cannot be fixed
 
-A stale read is now possible only if the caller gives no clock, as with JSON, etcd's API and plain gRPC, or if its clock is not 250 ms ahead of the thawed node's. That takes a caller that was frozen too or runs slow, or a takeover and a write within 250 ms. It is `two-frozen-machines`.
+A stale read is now possible only if the caller gives no clock, or if its clock is not 250 ms ahead of the thawed node's. That takes a caller that was frozen too or runs slow, or a takeover and a write within 250 ms. It is `two-frozen-machines`.
 
 Take any run in which a holder answers a read after hearing only from some set of machines since the read began. Freeze that set and the messages on their way to it, just before the read arrives. Let the rest elect a successor and write, and then let the set go on.
 Every machine in the set sees exactly what it saw before, and so gives the same answer, which is now stale. So each read needs word from a machine that is outside whatever may freeze, and that word must be sent after the read began.
@@ -46,4 +49,5 @@ Only the caller's comes free. If a whole region may freeze, any other costs a ro
 ## Tests
 
 `TestAThawedRegionGivesNoStaleReadToACallerWithAClock` in `internal/testkit/sim`, `TestACallerThatIsFarAheadWaitsForAMajority` in `internal/store`, and `TestANodeThatIsBehindItsCallerDoesNotStampForIt` in `internal/gateway/router`.
+`TestAFrozenRegionGivesNoStaleBalanceToACallerWithAClock` in `test/faults` has the header.
 The marked `TestAThawedRegionGivesNoStaleRead` shows the rest.

@@ -58,6 +58,16 @@ func (s *Set) Find(key []byte) (Span, bool) {
 	return Span{}, false
 }
 
+// Hull returns the shortest span that has all the set's keys within the non-empty span, and whether there are any.
+func (s *Set) Hull(span Span) (Span, bool) {
+	own := s.Overlapping(span)
+	if len(own) == 0 {
+		return Span{}, false
+	}
+	inside, _ := span.Cut(Span{own[0].Start, own[len(own)-1].End})
+	return inside, true
+}
+
 // With returns the keys that are in s or in span.
 func (s *Set) With(span Span) *Set { return NewSet(append(s.Spans(), span)...) }
 

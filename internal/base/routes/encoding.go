@@ -41,11 +41,24 @@ func (t *Table) Encode(key, end []byte, maxBytes int) []byte {
 		if !first && (generation == 0 || full || len(end) > 0 && bytes.Compare(start, end) >= 0) {
 			return page
 		}
-		page = binary.AppendUvarint(binary.AppendUvarint(page, generation), uint64(e.Hint().Holder))
-		page = appendBytes(page, voters)
+		page = appendRoute(page, generation, e.Hint().Holder, voters)
 		previous, start = start, previous
 	}
 	return appendKey(page, nil, nil)
+}
+
+// Encode returns p as Table.Encode would.
+func (p Page) Encode() (page []byte) {
+	var previous []byte
+	for _, route := range p.Routes {
+		page = appendRoute(appendKey(page, previous, route.Start), route.Generation, route.Hint.Holder, route.Voters)
+		previous = route.Start
+	}
+	return appendKey(page, previous, p.End)
+}
+
+func appendRoute(page []byte, generation uint64, holder ranges.NodeID, voters Voters) []byte {
+	return appendBytes(binary.AppendUvarint(binary.AppendUvarint(page, generation), uint64(holder)), voters)
 }
 
 func appendKey(page, previous, key []byte) []byte {

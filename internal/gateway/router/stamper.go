@@ -58,8 +58,9 @@ func (s *stamper) stamp(now clock.Time, machine clock.Machine) *api.Stamp {
 
 // stampOnward returns the stamp to send with a read that came with the stamp given. That is this router's own,
 // unless the caller's clock suggests that this machine has been frozen. The holder must then see the same.
+// A router has no stamp for its own node's store, which judges the caller's clock by itself.
 func stampOnward(given, own *api.Stamp, now clock.Wall) *api.Stamp {
-	if stamp.SuggestsFreeze(clock.Wall(given.GetWallNanos()), now) {
+	if own == nil && given.GetWallNanos() != 0 || stamp.SuggestsFreeze(clock.Wall(given.GetWallNanos()), now) {
 		return &api.Stamp{WallNanos: given.WallNanos}
 	}
 	return own

@@ -2,7 +2,9 @@ package rpc
 
 import (
 	"context"
+	"strconv"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/metadata"
 
@@ -17,11 +19,11 @@ func CallersRelease(ctx context.Context) string {
 	return strings.Join(metadata.ValueFromIncomingContext(ctx, ReleaseKey), "")
 }
 
-// ownRelease adds ReleaseKey to every call on a connection.
+// ownRelease adds ReleaseKey and ClockKey to every call on a connection.
 type ownRelease struct{}
 
 func (ownRelease) RequireTransportSecurity() bool { return false }
 
 func (ownRelease) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
-	return map[string]string{ReleaseKey: version.Release}, nil
+	return map[string]string{ReleaseKey: version.Release, ClockKey: strconv.FormatInt(time.Now().UnixMilli(), 10)}, nil
 }

@@ -32,6 +32,7 @@ type Grant struct {
 type Rights struct {
 	grants                               []Grant
 	read, write, ledgerRead, ledgerWrite *keys.Set
+	all                                  *keys.Set
 }
 
 // NewRights returns the sum of the grants. With none, it allows nothing.
@@ -45,8 +46,11 @@ func NewRights(grants []Grant) *Rights {
 		}
 		return keys.NewSet(spans...)
 	}
-	return &Rights{slices.Clone(grants), with(Read, Write), with(Write), with(LedgerRead, LedgerWrite), with(LedgerWrite)}
+	return &Rights{slices.Clone(grants), with(Read, Write), with(Write), with(LedgerRead, LedgerWrite), with(LedgerWrite), with(AllRights...)}
 }
+
+// Keys returns those to which r gives any right.
+func (r *Rights) Keys() *keys.Set { return r.all }
 
 // Grants returns what r was made from, or nothing if r is nil.
 func (r *Rights) Grants() []Grant {
