@@ -11,9 +11,9 @@ const { inspect } = require('node:util');
 const grpc = require('@grpc/grpc-js');
 const protoLoader = require('@grpc/proto-loader');
 
-const proto = path.join(__dirname, '../../proto/leasekeeper/v1/ledger.proto');
+const proto = 'leasekeeper/v1/ledger.proto', includeDirs = [path.join(__dirname, '../../proto')];
 // 64-bit numbers are strings, since a Number would round amounts above 2^53.
-const definition = protoLoader.loadSync(proto, { longs: String, defaults: true, oneofs: true });
+const definition = protoLoader.loadSync(proto, { includeDirs, longs: String, defaults: true, oneofs: true });
 const Service = grpc.loadPackageDefinition(definition).leasekeeper.v1.Ledger;
 
 // These errors are recorded, so every copy of the call gets the same one.

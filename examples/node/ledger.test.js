@@ -9,8 +9,8 @@ const grpc = require('@grpc/grpc-js');
 const protoLoader = require('@grpc/proto-loader');
 const { Ledger } = require('./ledger');
 
-const proto = path.join(__dirname, '../../proto/leasekeeper/v1/ledger.proto');
-const { service } = grpc.loadPackageDefinition(protoLoader.loadSync(proto)).leasekeeper.v1.Ledger;
+const proto = 'leasekeeper/v1/ledger.proto', includeDirs = [path.join(__dirname, '../../proto')];
+const { service } = grpc.loadPackageDefinition(protoLoader.loadSync(proto, { includeDirs })).leasekeeper.v1.Ledger;
 const shop = { region: 'east', number: 1 };
 const sale = { id: 'sale', amount: 100 };
 
