@@ -34,7 +34,6 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		if now < vacant.Add(patience) && !r.Outdated {
 			return wait(Following, onTick(now.Add(grace)))
 		}
-		grace += patience // After a return every replica waits below, and looking again takes the CPU that would catch it up.
 	}
 
 	// A node that cannot work would win only to be replaced, and one that hears no

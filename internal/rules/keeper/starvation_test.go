@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
@@ -53,30 +52,6 @@ func TestAStarvedFollowerWaitsLongerForALeaderThatItHears(t *testing.T) {
 		{"it is too late", late(starvedPatience), Campaign, Stuck, 0},
 		{"its node is silent", func(s *scene) { late(0)(s); s.quiet(time.Second, 1) }, Campaign, LeaderSilent, 0},
 	})
-}
-
-func TestAStarvedHolderLooksAtALaggingTargetOnlyWhenItRenews(t *testing.T) {
-	s := newScene(3, 3)
-	s.lagging, s.nodes[3].Starved = []ranges.ReplicaID{1, 2}, true
-	if d := s.decide(now); d.Reason != TargetLagging || d.Next != s.RenewAt {
-		t.Errorf("got %+v", d)
-	}
-	s.nodes[3].Slow = true
-	if d := s.decide(now); d.Next != now.Add(retryEvery) {
-		t.Errorf("while it sheds leases: got %+v", d)
-	}
-}
-
-func TestAStarvedFollowerThatIsBeingCaughtUpSeldomLooksAgain(t *testing.T) {
-	s := newScene(2, 1)
-	s.nodes[2].Starved, s.Promised, s.Outdated = true, now.Add(-time.Minute), true
-	if d := s.decide(now); d.Reason != CatchingUp || d.Next < now.Add(userTiming.Grace+starvedPatience) {
-		t.Errorf("got %+v", d)
-	}
-	s.quiet(time.Second, 1)
-	if d := s.decide(now); !d.Fetch || d.Next > now.Add(userTiming.Grace) {
-		t.Errorf("once its leader is silent: got %+v", d)
-	}
 }
 
 func TestFirstInLineIsWaitedForThoughTheLastHolderHadFewRequests(t *testing.T) {

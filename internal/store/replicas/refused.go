@@ -60,9 +60,6 @@ func (r *Replica) postpone(d keeper.Decision, awaited bool) clock.Mono {
 			q = balancingMoves
 		}
 		s.refused.add(q, r)
-		if s.Peers.Self.Lag.Starved && !s.givingLeasesAway() {
-			return max(r.LeaderState.renewAt, s.Loop.Pulse.Next) // Its queue is long, and it has no CPU for looking again.
-		}
 		return max(min(r.LeaderState.renewAt, s.Loop.Pulse.Next.Add(moveRecheck)), s.Loop.Pulse.Next)
 	default:
 		return s.Loop.Pulse.Next
