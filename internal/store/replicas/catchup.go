@@ -165,7 +165,7 @@ func (r *Replica) queueLack(follower ranges.ReplicaID, rank lackRank) bool {
 // hastenCatchUps stops pacing a range's followers if it cannot do without them.
 func (r *Replica) hastenCatchUps() {
 	s, f := r.Set, &r.LeaderState.Followers
-	if len(f.lacking) == 0 || r.hasQuorumWithin(health.Strained) || r.quorumIsOnlyLate() {
+	if len(f.lacking) == 0 || r.hasQuorumWithin(health.Strained) {
 		return
 	}
 	for _, k := range f.lacking {
@@ -173,15 +173,6 @@ func (r *Replica) hastenCatchUps() {
 			k.urgent, s.catchUps.urgent = true, append(s.catchUps.urgent, k)
 		}
 	}
-}
-
-// quorumIsOnlyLate reports whether a starved node's range has a quorum that lacks nothing. All its
-// followers seem slow, and to catch the others up at once would make them slower.
-func (r *Replica) quorumIsOnlyLate() bool {
-	s, f := r.Set, &r.LeaderState.Followers
-	return s.Peers.Self.Lag.Starved && !s.givingLeasesAway() && !r.State.Desc.System() && r.Doubts().Quorum(r.State.Desc, func(member ranges.Replica) bool {
-		return s.Peers.Hears(member) && !f.lacks(member.ID) && !f.failing(member.ID) && !r.Group.Skipped(member.ID)
-	})
 }
 
 // catchUpBatch is the lacks that are served together. Each has the load in the same place.

@@ -22,11 +22,6 @@ const (
 	leastTakeOverLag = 2500
 )
 
-// failing reports whether the follower is behind, with no queue to explain it.
-func (f *Followers) failing(id ranges.ReplicaID) bool {
-	return slices.Contains(f.Behind, id) && !slices.Contains(f.late, id)
-}
-
 // watch says that by the time due, followers should have the entries through index, which the leader had at since.
 type watch struct {
 	replica     *Replica
@@ -48,8 +43,6 @@ type Followers struct {
 	watch int
 	// Behind lists those that failed the last check.
 	Behind []ranges.ReplicaID
-	// late lists those of them whose answers may only be queued.
-	late []ranges.ReplicaID
 	// lacking lists those that wait for entries to be read back.
 	lacking []*lack
 	// absent says when each was first reported to have no replica.
@@ -84,7 +77,7 @@ func (r *Replica) checkEarly() {
 	}
 	s.watched.list[f.watch-1-s.watched.taken].replica, f.watch = nil, 0
 	if len(f.Behind) > 0 || s.Loop.Now.Mono >= f.quorum.staleAt {
-		f.Behind, f.late = f.Behind[:0], f.late[:0]
+		f.Behind = f.Behind[:0]
 		r.chooseQuorum()
 	}
 }
@@ -139,7 +132,7 @@ func (r *Replica) check(w watch) {
 // it could help. It reports whether any is on a healthy node, and whether the answer of any may still come.
 func (r *Replica) findBehind(w watch) (behind, awaited bool) {
 	s, f := r.Set, &r.LeaderState.Followers
-	f.Behind, f.late = f.Behind[:0], f.late[:0]
+	f.Behind = f.Behind[:0]
 	for _, follower := range r.FollowerStates() {
 		if follower.Replicating && follower.Match >= w.index && r.proved(r.Member(follower.Replica)) {
 			continue
@@ -154,7 +147,7 @@ func (r *Replica) findBehind(w watch) (behind, awaited bool) {
 		switch {
 		case l.Out.Congested() || f.lacks(follower.Replica):
 		case !r.State.Desc.System() && l.MayYetAnswer(w.since, s.Loop.Now.Mono):
-			awaited, f.late = true, append(f.late, follower.Replica)
+			awaited = true
 		default:
 			r.queuePing(follower.Replica)
 		}
