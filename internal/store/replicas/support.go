@@ -64,9 +64,6 @@ func (r *Replica) needsNewStreak() bool {
 		return false
 	case r.State.Desc.System():
 		return true
-	case r.Set.Peers.Self.Lag.Starved && len(r.parked) == 0 && r.load() == 0:
-		// Renewing every lease at once would hold the loop up until the new streak had lapsed too.
-		return false
 	case r.supportedThrough(t.proposedIn):
 		return false
 	default:
