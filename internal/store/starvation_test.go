@@ -49,3 +49,19 @@ func TestMovesThatHaveNotFinishedHoldOthersBack(t *testing.T) {
 		t.Error("no move began")
 	}
 }
+
+func TestRenewalsThatAPauseHasBunchedSpreadOutAgain(t *testing.T) {
+	c := newCrowd(t, 300)
+	count := &c.nodes[0].loop.Counters.RenewalEntries
+	c.holdUp(4 * time.Second)
+	c.advance(time.Second)
+	for range 10 * time.Second / health.Tick {
+		before := *count
+		if c.advance(health.Tick); int(*count-before) > c.ranges/10 {
+			t.Fatalf("one tick renewed %d of %d leases", *count-before, c.ranges)
+		}
+	}
+	if c.nodes[0].loop.Counters.Acquisitions != uint64(c.ranges) {
+		t.Error("the pause cost leases, so their acquisitions have spread them")
+	}
+}

@@ -238,7 +238,7 @@ func (m *model) review(n *modelNode) {
 		}
 		return node
 	}
-	n.budget.Refill(n.Leases, health.Tick)
+	n.budget.Refill(n.Leases)
 	for _, r := range n.held {
 		if m.now < r.reviewAt {
 			continue

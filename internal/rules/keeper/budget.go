@@ -2,10 +2,8 @@ package keeper
 
 import (
 	"cmp"
-	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
-	"tallybrook.example/leasekeeper/internal/rules/health"
 )
 
 // Urgency places a decision among those that are due at once.
@@ -41,20 +39,14 @@ func (u Urgency) Compare(other Urgency) int {
 	}
 }
 
-// Budget limits how much the keeper starts at once. What it refuses is asked
-// again at the next tick. Elections are the caller's to allow, and to queue.
+// Budget limits how much the keeper starts at once. The caller queues
+// what it refuses, and sets the allowance for elections.
 type Budget struct {
-	Renewals, Elections, Moves, Balances int
+	Elections, Moves, Balances int
 }
 
-// Refill starts a tick for a node that holds the given number of leases. elapsed is the time since
-// the last one. A node that is short of CPU has fewer ticks, and its leases run out no later for that.
-func (b *Budget) Refill(leases int, elapsed time.Duration) {
-	// Three times the steady rate, so that renewals which a pause has bunched are
-	// all done within a third of the interval, and stay spread out afterwards.
-	// Each tick that was missed adds its share of the steady rate.
-	missed := max(min(elapsed, userTiming.Renew)/health.Tick-1, 0)
-	b.Renewals = 32 + (3+int(missed))*leases/int(userTiming.Renew/health.Tick)
+// Refill starts a tick for a node that holds the given number of leases.
+func (b *Budget) Refill(leases int) {
 	// 1,333 leases leave a draining node within three seconds.
 	b.Moves = 48 + leases/100
 	// Several nodes may balance towards one, by counts that are a few ticks old.
@@ -81,8 +73,6 @@ func (b *Budget) account(d Decision, system bool) *int {
 	switch {
 	case system:
 		return nil
-	case d.Action == Renew:
-		return &b.Renewals
 	case d.Action == Campaign:
 		return &b.Elections
 	case d.Action == Move && d.Reason == Balancing:

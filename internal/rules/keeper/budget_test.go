@@ -28,13 +28,12 @@ func TestSpentBudget(t *testing.T) {
 		decision     Decision
 		system, want bool
 	}{
-		{"a renewal waits", Decision{Action: Renew}, false, false},
 		{"a campaign waits", Decision{Action: Campaign}, false, false},
 		{"balancing waits", Decision{Action: Move, Reason: Balancing}, false, false},
 		{"and has not used up going home", Decision{Action: Move, Reason: GoingHome}, false, true},
 		{"a system range never waits", Decision{Action: Campaign}, true, true},
 		{"nor does an acquisition", Decision{Action: Acquire}, false, true},
-		{"nor a renewal that requests wait for", Decision{Action: Revive}, false, true},
+		{"nor a renewal", Decision{Action: Renew}, false, true},
 	} {
 		if got := (&Budget{Moves: 1}).Spend(c.decision, c.system); got != c.want {
 			t.Errorf("%s: got %t", c.name, got)
@@ -42,39 +41,15 @@ func TestSpentBudget(t *testing.T) {
 	}
 }
 
-func TestBudgetKeepsUp(t *testing.T) {
-	const leases = 1333
-	for _, c := range []struct {
-		name     string
-		decision Decision
-		within   time.Duration
-	}{
-		{"renewals that a pause has bunched", Decision{Action: Renew}, userTiming.Renew / 3},
-		{"a drain", Decision{Action: Move, Reason: Leaving}, 3 * time.Second},
-	} {
-		var b Budget
-		left := leases
-		for range c.within / health.Tick {
-			b.Refill(leases, health.Tick)
-			if c.decision.Action == Move {
-				b.Refill(left, health.Tick)
-			}
-			for left > 0 && b.Spend(c.decision, false) {
-				left--
-			}
-		}
-		if left > 0 {
-			t.Errorf("%s: %d of %d are left after %v", c.name, left, leases, c.within)
+func TestADrainTakesThreeSeconds(t *testing.T) {
+	var b Budget
+	left := 1333
+	for range 3 * time.Second / health.Tick {
+		for b.Refill(left); left > 0 && b.Spend(Decision{Action: Move, Reason: Leaving}, false); {
+			left--
 		}
 	}
-}
-
-func TestRenewalsKeepUpWhenTicksAreMissed(t *testing.T) {
-	const leases = 2666
-	for _, every := range []time.Duration{health.Tick, 5 * health.Tick, time.Second} {
-		var b Budget
-		if b.Refill(leases, every); b.Renewals*int(userTiming.Renew/every) < leases {
-			t.Errorf("with a tick in %v, each allows only %d renewals", every, b.Renewals)
-		}
+	if left > 0 {
+		t.Errorf("%d leases are left", left)
 	}
 }

@@ -59,11 +59,11 @@ func (v *Verdict) For(h *Held, now clock.Mono) (Decision, bool) {
 	case !v.renews || now >= h.Lapses:
 		return Decision{}, false
 	case due && stays:
-		return Decision{Action: Renew, Reason: v.stay.Reason, Next: onTick(min(v.stay.Next, now.Add(userTiming.Renew)))}, true
+		return Decision{Action: Renew, Reason: v.stay.Reason, Next: OnTick(min(v.stay.Next, now.Add(userTiming.Renew)))}, true
 	case due:
-		return Decision{Action: Renew, Reason: Renewing, Next: onTick(now + 1)}, true
+		return Decision{Action: Renew, Reason: Renewing, Next: OnTick(now + 1)}, true
 	default:
-		return wait(v.stay.Reason, onTick(min(v.stay.Next, h.RenewAt))), stays
+		return wait(v.stay.Reason, OnTick(min(v.stay.Next, h.RenewAt))), stays
 	}
 }
 
@@ -81,5 +81,5 @@ func Agrees(shared Decision, r *Range, nodes Nodes, now clock.Mono) bool {
 // FollowsUntil returns a time before which Decide only has a follower wait, if its leader stays healthy.
 // promised is as in Range.
 func FollowsUntil(desc *ranges.Descriptor, promised clock.Mono) clock.Mono {
-	return onTick(promised.Add(TimingOf(desc).Grace))
+	return OnTick(promised.Add(TimingOf(desc).Grace))
 }

@@ -29,10 +29,10 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		// This catches a single stuck range on a node whose heartbeats are fine.
 		vacant, reason = max(r.Promised, r.Since).Add(grace), Stuck
 		if now < vacant {
-			return wait(Following, onTick(vacant))
+			return wait(Following, OnTick(vacant))
 		}
 		if now < vacant.Add(patience) && !r.Outdated {
-			return wait(Following, onTick(now.Add(grace)))
+			return wait(Following, OnTick(now.Add(grace)))
 		}
 	}
 
@@ -44,11 +44,11 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 	switch {
 	case r.Outdated:
 		_, first := rank(r, nodes)
-		return Decision{Reason: CatchingUp, Target: first, Fetch: leaderless, Next: onTick(now.Add(grace))}
+		return Decision{Reason: CatchingUp, Target: first, Fetch: leaderless, Next: OnTick(now.Add(grace))}
 	case nodes(r.Self.Node).Condition == health.Silent:
 		return wait(DiskStalled, clock.Never)
 	case nodes(r.Self.Node).Stalled:
-		return wait(DiskStalled, onTick(now+1))
+		return wait(DiskStalled, OnTick(now+1))
 	case unproved && r.Desc.Joint():
 		// Only a campaign can show that the outgoing voter has gone, and needs no proof.
 		reason = AwaitingProof
@@ -56,10 +56,10 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		if reason = NoMajority; unproved {
 			reason = AwaitingProof
 		}
-		d := Decision{Reason: reason, Fetch: leaderless, Next: onTick(now.Add(grace))}
+		d := Decision{Reason: reason, Fetch: leaderless, Next: OnTick(now.Add(grace))}
 		if r.Desc.System() {
 			// Its peers may be healthy only by the timeout extension, so that no event will come.
-			d.Next = onTick(now + 1)
+			d.Next = OnTick(now + 1)
 		}
 		return d
 	}
@@ -85,7 +85,7 @@ func AfterLeaderChange(desc *ranges.Descriptor, leader ranges.Replica, backoffUn
 	if leader.ID == 0 {
 		return wait(NoLeader, backoffUntil), now < backoffUntil
 	}
-	return wait(Following, onTick(now.Add(TimingOf(desc).Grace))), nodes(leader.Node).Condition >= health.Healthy
+	return wait(Following, OnTick(now.Add(TimingOf(desc).Grace))), nodes(leader.Node).Condition >= health.Healthy
 }
 
 // Suspected reports whether a leader that has been quiet for so long may be about to be replaced.

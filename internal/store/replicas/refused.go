@@ -54,15 +54,13 @@ func (r *Replica) postpone(d keeper.Decision, awaited bool) clock.Mono {
 		}
 		s.refused.add(q, r)
 		return clock.Never
-	case keeper.Move:
+	default:
 		q := otherMoves
 		if d.Reason == keeper.Balancing {
 			q = balancingMoves
 		}
 		s.refused.add(q, r)
 		return max(min(r.LeaderState.renewAt, s.Loop.Pulse.Next.Add(moveRecheck)), s.Loop.Pulse.Next)
-	default:
-		return s.Loop.Pulse.Next
 	}
 }
 
