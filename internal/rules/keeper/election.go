@@ -68,9 +68,6 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		// The first in line is more likely to be busy than unable, above all while it is still starting other campaigns.
 		// It may be short of CPU however few requests the range's last holder had.
 		working := nodes(first.Node).CampaignedAt.Add(SplitVoteTime)
-		if patience > 0 {
-			working, slowestStorm = working.Add(slowestStorm/2), 2*slowestStorm
-		}
 		vacant = min(max(working, vacant.Add(storm/4)), vacant.Add(2*slowestStorm))
 	}
 	if turn := max(vacant, r.backoffUntil()).Add(time.Duration(ahead) * max(stagger, r.Reach)); now < turn {

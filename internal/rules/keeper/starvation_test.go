@@ -57,18 +57,15 @@ func TestAStarvedFollowerWaitsLongerForALeaderThatItHears(t *testing.T) {
 func TestFirstInLineIsWaitedForThoughTheLastHolderHadFewRequests(t *testing.T) {
 	for _, c := range []struct {
 		name                  string
-		starved               bool
 		silent, sinceCampaign time.Duration
 		want                  Action
 	}{
-		{"it is still at work", false, time.Second, 0, Wait},
-		{"it has finished without this range", false, time.Second, SplitVoteTime + 3*stagger, Campaign},
-		{"or has only had a long turn", true, time.Second, SplitVoteTime + 3*stagger, Wait},
-		{"it is starved, and still at work", true, 2*longestStorm + 3*stagger, 0, Wait},
-		{"and has been for too long", true, 4*longestStorm + 3*stagger, 0, Campaign},
+		{"it is still at work", time.Second, 0, Wait},
+		{"it has finished without this range", time.Second, SplitVoteTime + 3*stagger, Campaign},
+		{"it has been at work for too long", 2*longestStorm + 3*stagger, 0, Campaign},
 	} {
 		s := newScene(5, 1)
-		s.nodes[1].Work.Leases, s.nodes[2].CampaignedAt, s.nodes[5].Starved = 5000, now.Add(-c.sinceCampaign), c.starved
+		s.nodes[1].Work.Leases, s.nodes[2].CampaignedAt = 5000, now.Add(-c.sinceCampaign)
 		s.quiet(health.Silence+c.silent, 1)
 		if d := s.decide(now); d.Action != c.want {
 			t.Errorf("%s: the last in line decides %+v", c.name, d)
