@@ -78,7 +78,7 @@ func TestALeaderWhosePeersFallSilentDoesNotVouchForItself(t *testing.T) {
 	}
 	c.advance(5 * time.Second)
 	holder.Replicas.Transfer(theRange, changed.loop.Node, func(error) {})
-	c.await("the changed replica to lead", func() bool { return changed.Replicas.Get(theRange).LeaderState != nil })
+	c.await("the changed replica to lead", func() bool { return changed.Replicas.Get(theRange).Leadership() != nil })
 	changed.deaf = true
 	c.advance(1200 * time.Millisecond)
 	changed.deaf = false
@@ -120,7 +120,7 @@ func TestALeaderFillsTwoVotersThatBothLackTheirReplicas(t *testing.T) {
 	}
 	c.advance(time.Second)
 	holder.loop.Network = snapshotCounter{holder, &sent}
-	if c.advance(3 * time.Second); holder.Replicas.Get(theRange).LeaderState == nil || sent == 0 {
-		t.Errorf("it sent %d snapshots, and leads: %t", sent, holder.Replicas.Get(theRange).LeaderState != nil)
+	if c.advance(3 * time.Second); holder.Replicas.Get(theRange).Leadership() == nil || sent == 0 {
+		t.Errorf("it sent %d snapshots, and leads: %t", sent, holder.Replicas.Get(theRange).Leadership() != nil)
 	}
 }

@@ -73,8 +73,8 @@ func TestFollowerThatLacksCommittedEntriesDoesNotCampaign(t *testing.T) {
 	fallBehind(c, holder, busy)
 	before := busy.loop.Counters.Campaigns
 	c.advance(15 * time.Second)
-	if r := busy.Replicas.Get(theRange); r.Keeping.Reason != keeper.CatchingUp || busy.loop.Counters.Campaigns != before {
-		t.Errorf("it campaigned %d times, and is %q", busy.loop.Counters.Campaigns-before, r.Keeping.Reason)
+	if r := busy.Replicas.Get(theRange); r.Report().Reason != keeper.CatchingUp || busy.loop.Counters.Campaigns != before {
+		t.Errorf("it campaigned %d times, and is %q", busy.loop.Counters.Campaigns-before, r.Report().Reason)
 	}
 }
 

@@ -48,8 +48,8 @@ func TestAMinorityThatIsCutOffSendsNothingUntilALinkChanges(t *testing.T) {
 		t.Errorf("it sent %d messages, and had %d reviews", c.received-messages, reviews-reviewsBefore)
 	}
 	for _, e := range minority[0].Replicas.All() {
-		if r := e.Replica; r.Keeping.Reason != keeper.NoMajority || r.Group.End() != minority[1].Replicas.Get(e.Desc.ID).Group.End() {
-			t.Fatalf("range %d is %q, and its log ends at %v", e.Desc.ID, r.Keeping.Reason, r.Group.End())
+		if r := e.Replica; r.Report().Reason != keeper.NoMajority || r.Group.End() != minority[1].Replicas.Get(e.Desc.ID).Group.End() {
+			t.Fatalf("range %d is %q, and its log ends at %v", e.Desc.ID, r.Report().Reason, r.Group.End())
 		}
 	}
 

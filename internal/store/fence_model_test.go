@@ -129,7 +129,7 @@ func (o *overrides) act() {
 		o.tell(n, o.anyNode())
 	case 6:
 		if i := slices.IndexFunc(o.nodes, (*node).serving); i >= 0 {
-			o.nodes[i].Replicas.Get(theRange).ProposeEpoch(false, nil)
+			o.nodes[i].Replicas.Get(theRange).Leadership().ProposeEpoch(false, nil)
 		}
 	}
 	o.watch(time.Duration(o.random.IntN(4000)) * time.Millisecond)

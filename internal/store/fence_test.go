@@ -191,7 +191,7 @@ func TestASnapshotOrARemovalFromAnOlderEpochIsRefused(t *testing.T) {
 // startEpoch has a range's leader start an epoch, as one does that only a confirmed disk has elected.
 func (c *site) startEpoch(leader *node) {
 	var outcome []error
-	leader.Replicas.Get(theRange).ProposeEpoch(false, func(err error) { outcome = append(outcome, err) })
+	leader.Replicas.Get(theRange).Leadership().ProposeEpoch(false, func(err error) { outcome = append(outcome, err) })
 	c.await("the epoch", func() bool { return len(outcome) > 0 })
 	c.must(outcome[0])
 }
@@ -221,7 +221,7 @@ func wronglyConfirmed(t *testing.T) (c *site, first, witness, forgetful *node, a
 		c.boot(n, c.image(n))
 	}
 	c.advance(3 * time.Second)
-	forgetful.Replicas.Get(theRange).Keeping.BackoffUntil = c.now.Mono.Add(time.Minute)
+	forgetful.Replicas.Get(theRange).Election().StandAside(time.Minute)
 	forgetful.Peers.Confirm()
 	return c, first, witness, forgetful, absent
 }

@@ -29,7 +29,7 @@ func TestAHoldFollowsItsFollowerOnlyAsFarAsTheCommitIndex(t *testing.T) {
 		return false
 	})
 
-	r.LeaderState.Followers.Behind = append(r.LeaderState.Followers.Behind, id)
+	r.Leadership().Followers.Behind = append(r.Leadership().Followers.Behind, id)
 	h := repair.Of(r).HoldLog(id, 1, holder.loop.Node)
 	h.Installed = true
 	repair.Of(r).FollowCatchUp(h)

@@ -155,7 +155,7 @@ func TestAKeyThatIsBeingRestoredNeverReadsAsAbsent(t *testing.T) {
 	holder.stalled[loop.ApplyLane] = true
 	restore := holder.changeLoss("b", "y", false, "c")
 	c.await("the entry to apply", func() bool { return holder.Replicas.Get(theRange).State.Lost == nil })
-	holder.Replicas.Get(theRange).PublishGrant() // As any renewal would.
+	holder.Replicas.Get(theRange).Leadership().PublishGrant() // As any renewal would.
 	read := holder.get("c")
 	c.advance(5 * step)
 	holder.stalled[loop.ApplyLane] = false

@@ -36,7 +36,7 @@ func TestALeaseThatSlowDisksHaveLengthenedIsStillDatedByItsLastRenewal(t *testin
 	const length = 8 * time.Second
 	c, holder := newSiteIn(t, api.Space_SPACE_SYSTEM)
 	r := holder.Replicas.Get(theRange)
-	r.Propose(&replica.Command{Kind: replica.Renew, Period: lease.Period{Expires: c.now.Wall.Add(length), Length: length}}, consensus.Urgent, replicas.Proposal{})
+	r.Leadership().Propose(&replica.Command{Kind: replica.Renew, Period: lease.Period{Expires: c.now.Wall.Add(length), Length: length}}, consensus.Urgent, replicas.Proposal{})
 	for range 4 {
 		c.advance(3 * time.Second)
 		if age := c.now.Wall.Sub(r.State.ExtendedAt()); r.State.Lease.Length != length || age < 0 || age > time.Second {

@@ -53,7 +53,7 @@ func TestMovesThatHaveNotFinishedHoldOthersBack(t *testing.T) {
 func TestRenewalsThatAPauseHasBunchedSpreadOutAgain(t *testing.T) {
 	c := newCrowd(t, 300)
 	count := &c.nodes[0].loop.Counters.RenewalEntries
-	c.holdUp(4 * time.Second)
+	c.holdUp(13 * health.Tick)
 	c.advance(time.Second)
 	for range 10 * time.Second / health.Tick {
 		before := *count

@@ -15,11 +15,11 @@ import (
 func askAbout(holder *node, voters ...*node) {
 	for _, n := range voters {
 		r := n.Replicas.Get(theRange)
-		q := r.Question()
+		q := r.Takeover().Question()
 		q.Term++
-		q.About = holder.Replicas.Get(theRange).Subject()
-		r.Takeover.Inquiry = support.Inquiry{Question: q}
-		r.TakeQuestion(q)
+		q.About = holder.Replicas.Get(theRange).Takeover().Subject()
+		r.Takeover().Inquiry = support.Inquiry{Question: q}
+		r.Takeover().TakeQuestion(q)
 	}
 }
 
@@ -33,7 +33,7 @@ func TestQuestionEndsOneLeaseOfAHolderThatIsStillHeard(t *testing.T) {
 	askAbout(holder, first)
 	c.advance(5 * step)
 	r := first.Replicas.Get(theRange)
-	if due := r.Takeover.Inquiry.Due(r.Self); len(holder.Replicas.Leases()) != 2 || due > c.now.Mono {
+	if due := r.Takeover().Inquiry.Due(r.Self); len(holder.Replicas.Leases()) != 2 || due > c.now.Mono {
 		t.Errorf("with one voter of two left, the holder serves %v, and the other's answer is due in %v", holder.Replicas.Leases(), due.Sub(c.now.Mono))
 	}
 	askAbout(holder, c.other(first))
@@ -56,11 +56,11 @@ func TestAnswersArriveWithTheVotes(t *testing.T) {
 	c.await("an election", func() bool {
 		return slices.ContainsFunc(c.nodes, func(n *node) bool {
 			leader = n.Replicas.Get(theRange)
-			return n != holder && leader.LeaderState != nil
+			return n != holder && leader.Leadership() != nil
 		})
 	})
-	promised := leader.Set.Peers.Links.Find(holder.loop.Node).Heard().Add(support.MaxLength)
-	if free := leader.Free(); free < promised || free > promised.Add(3*step) {
+	promised := c.nodes[leader.Self-1].Peers.Links.Find(holder.loop.Node).Heard().Add(support.MaxLength)
+	if free := leader.Takeover().Free(); free < promised || free > promised.Add(3*step) {
 		t.Errorf("the lease is free %v after the leader's own promise runs out", free.Sub(promised))
 	}
 }
@@ -70,8 +70,8 @@ func TestExpiryAloneFreesNoLease(t *testing.T) {
 	c.advance(time.Second)
 	r := c.other(holder).Replicas.Get(theRange)
 	// The lease has long expired on both clocks, and the replica has yet to ask anybody.
-	r.Set.Loop.Now = r.Set.Loop.Now.Add(10 * r.State.Lease.Length)
-	if free := r.Free(); !r.State.Lease.Held() || free != clock.Never {
+	c.other(holder).loop.Now = c.other(holder).loop.Now.Add(10 * r.State.Lease.Length)
+	if free := r.Takeover().Free(); !r.State.Lease.Held() || free != clock.Never {
 		t.Errorf("with no answers, %+v is free in %v", r.State.Lease, free.Sub(c.now.Mono))
 	}
 }
@@ -79,11 +79,11 @@ func TestExpiryAloneFreesNoLease(t *testing.T) {
 func TestNodeThatHasJustStartedWaitsOutTheLongestPromise(t *testing.T) {
 	_, n := newCluster(t, voters(1)...)
 	r := n.Replicas.Get(theRange)
-	q := r.Question()
+	q := r.Takeover().Question()
 	q.About = support.Subject{Node: 9, Process: 1}
-	r.Takeover.Inquiry = support.Inquiry{Question: q}
-	r.TakeQuestion(q)
-	if got := r.Takeover.Inquiry.Due(r.Self).Sub(n.Peers.Self.StartedAt); got != support.MaxLength {
+	r.Takeover().Inquiry = support.Inquiry{Question: q}
+	r.Takeover().TakeQuestion(q)
+	if got := r.Takeover().Inquiry.Due(r.Self).Sub(n.Peers.Self.StartedAt); got != support.MaxLength {
 		t.Errorf("it supports a stranger for %v from its start", got)
 	}
 }

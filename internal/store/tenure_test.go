@@ -153,7 +153,7 @@ func TestSoleVoterDoesNotResign(t *testing.T) {
 	c.advance(3 * health.Silence)
 	holder.stalled[loop.LogLane] = false
 	c.advance(time.Second)
-	if learner := c.other(holder).Replicas.Get(theRange); !holder.serving() || learner.State.Lease.Sequence != 1 || learner.Yielded {
-		t.Errorf("it serves %v, and the learner takes %+v for yielded: %t", holder.Replicas.Leases(), learner.State.Lease, learner.Yielded)
+	if learner := c.other(holder).Replicas.Get(theRange); !holder.serving() || learner.State.Lease.Sequence != 1 || learner.Takeover().Free() == 0 {
+		t.Errorf("it serves %v, and the learner takes %+v for yielded: %t", holder.Replicas.Leases(), learner.State.Lease, learner.Takeover().Free() == 0)
 	}
 }

@@ -51,7 +51,7 @@ func TestALeaderThatCannotCommitGivesWayToAReplicaThatCan(t *testing.T) {
 	sever(holder, far)
 	dead.muted, dead.deaf = true, true
 	// The holder hears three nodes, and has two replicas. Only the bridge reaches three, of which the holder is one.
-	holder.Replicas.Get(theRange).SetPhase(keeper.Vacant)
+	holder.Replicas.Get(theRange).Leadership().SetPhase(keeper.Vacant)
 	c.await("the bridge to take over", bridge.serving)
 }
 
@@ -68,14 +68,14 @@ func TestALeaseIsNotSentAgainAtOnceAfterALostElection(t *testing.T) {
 	// The target hears three nodes, so it stands and deposes the holder. It gets two votes.
 	holder.Replicas.Transfer(theRange, target.loop.Node, func(error) {})
 	c.await("the holder to be deposed", func() bool { return r.Group.Standing().Term > term })
-	r.Reclaim()
+	r.Election().Reclaim()
 	r.Poke()
 	c.await("the lease to come back", holder.serving)
 	c.advance(time.Second)
-	if r.MayTakeOver(to) {
+	if r.Leadership().Followers.MayTakeOver(to) {
 		t.Error("the lease may go straight back to the replica that lost")
 	}
-	c.await("the pause to end", func() bool { return r.MayTakeOver(to) })
+	c.await("the pause to end", func() bool { return r.Leadership().Followers.MayTakeOver(to) })
 }
 
 func TestNodesThatHearOnlyEachOtherAreNotReady(t *testing.T) {

@@ -126,7 +126,7 @@ func (c *Cut) Resume(done func(error)) {
 		if err == nil {
 			s.unmarked, s.resumedAt = nil, s.loop.Now.Mono
 			for _, e := range s.replicas.All() {
-				if e.Replica.LeaderState != nil && !e.Desc.System() {
+				if e.Replica.Leadership() != nil && !e.Desc.System() {
 					s.unmarked = append(s.unmarked, e.Replica)
 				}
 			}

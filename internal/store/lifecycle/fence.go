@@ -125,7 +125,7 @@ func (s *Service) commitEpoch(r *replicas.Replica, epoch ranges.RecoveryEpoch) {
 	if start.Index <= r.Group.Committed().Index {
 		return
 	}
-	if r.LeaderState != nil {
+	if r.Leadership() != nil {
 		r.Resign() // A leader takes nobody's word for a commit.
 	}
 	r.Group.CommitThrough(start)

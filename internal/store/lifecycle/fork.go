@@ -152,7 +152,7 @@ func (s *Service) passLeaving(r *replicas.Replica, half *replicas.Replica) {
 // afterWholeLog has a replica that is leaving give up its lease and apply every write in its log.
 // It then calls then, at once if the log is synced, unless the replica has been closed meanwhile.
 func (s *Service) afterWholeLog(r *replicas.Replica, then func()) {
-	if !r.Closed && r.LeaderState != nil {
+	if !r.Closed && r.Leadership() != nil {
 		r.Resign()
 	}
 	if !r.Closed && !r.ApplyLog() && !r.Closed {
@@ -215,7 +215,7 @@ func (s *Service) Choose(chosen *ranges.Descriptor, holder bool, done func(error
 		if r.State.Desc.Generation != chosen.Generation {
 			return fmt.Errorf("%w: the range has changed since it was chosen", ranges.ErrBadChange)
 		}
-		r.ProposeEpoch(true, done)
+		r.Leadership().ProposeEpoch(true, done)
 		return nil
 	})
 }

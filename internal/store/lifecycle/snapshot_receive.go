@@ -285,7 +285,7 @@ func (in *Incoming) makeRoom() {
 	}
 	s.release(desc, in.Births)
 	for _, e := range s.replicas.Overlapping(desc) {
-		if e.Replica.LeaderState != nil {
+		if e.Replica.Leadership() != nil {
 			e.Replica.Resign() // Its node stays healthy, so its followers would go on waiting for it.
 		}
 		if e.Desc.ID != desc.ID {
@@ -339,7 +339,7 @@ func (in *Incoming) adopt() {
 	s.collectGarbage(in.State.Desc)
 	s.loop.Counters.SnapshotsInstalled++
 	if in.done != nil {
-		r.HoldBack()
+		r.Election().HoldBack()
 	}
 	if old != nil {
 		r.Group.CommitThrough(old.State.Applied)

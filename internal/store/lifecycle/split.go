@@ -44,7 +44,7 @@ func (s *Service) ApplySplit(r *replicas.Replica, right *replica.State) {
 	// It must not serve before its parent's writes have reached the engine.
 	born.Cursor.Ticket = r.Cursor.Ticket
 	born.NoteCopied(r.Progress().Copied)
-	born.Cause = replicas.CauseSplit
+	born.NoteSplitOff()
 	s.passLeaving(r, born)
 	if r.Damaged() {
 		born.Upkeep.MarkDamaged()
@@ -62,7 +62,7 @@ func commitSplits(r *replicas.Replica, exists func(ranges.ID) bool) (some bool) 
 		if !exists(split.Right) {
 			continue
 		}
-		if some = true; r.LeaderState != nil && r.Group.Committed().Index < split.At.Index {
+		if some = true; r.Leadership() != nil && r.Group.Committed().Index < split.At.Index {
 			r.Resign() // A leader takes nobody's word for a commit.
 		}
 		r.Group.CommitThrough(split.At)

@@ -132,7 +132,7 @@ func (s *Service) startMatching() {
 	q.waiting = nil
 	for _, w := range waiting {
 		switch r := w.replica; {
-		case r.Closed || r.LeaderState == nil || r.Damaged() || !r.unmatched():
+		case r.Closed || r.Leadership() == nil || r.Damaged() || !r.unmatched():
 		case s.loop.Now.Mono < w.due || q.full() && !r.State.Desc.System():
 			q.waiting = append(q.waiting, w)
 		default:

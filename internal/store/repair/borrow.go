@@ -94,7 +94,7 @@ func (b *borrower) standAside(r *Upkeep) {
 	if r.hasUnapplied(func(replica.Kind) bool { return true }) {
 		return
 	}
-	if r.Keeping.BackoffUntil = b.service.loop.Now.Mono.Add(salvageTurn); r.LeaderState != nil {
+	if r.Election().StandAside(salvageTurn); r.Leadership() != nil {
 		r.Resign()
 	}
 }

@@ -63,10 +63,10 @@ type comparison struct {
 	// done may take own's snapshot if the error is nil and own was summed.
 	done func(*comparison, error)
 
-	replica     *Upkeep
-	leaderState *replicas.LeaderState
-	at          replica.Position
-	own         *summing
+	replica    *Upkeep
+	leadership *replicas.Leadership
+	at         replica.Position
+	own        *summing
 	// behind has the followers whose having no checksum shows nothing, since they may soon have one.
 	behind []ranges.ReplicaID
 	// answers has this replica's first.
@@ -83,7 +83,7 @@ type answer struct {
 
 // compare starts c with the given replicas. This one always takes part.
 func (r *Upkeep) compare(c comparison, with []ranges.Replica) {
-	c.replica, c.leaderState, c.at = r, r.LeaderState, r.Group.Committed()
+	c.replica, c.leadership, c.at = r, r.Leadership(), r.Group.Committed()
 	c.answers = []answer{{replica: r.Member(r.Self)}}
 	for _, member := range with {
 		if member.ID != r.Self {
@@ -105,7 +105,7 @@ func (r *Upkeep) compare(c comparison, with []ranges.Replica) {
 // advance repeats the requests that are overdue, and ends the comparison if it can.
 func (c *comparison) advance() {
 	r, s := c.replica, c.replica.service
-	if r.Closed || r.LeaderState != c.leaderState && !c.lasting {
+	if r.Closed || r.Leadership() != c.leadership && !c.lasting {
 		c.end(fmt.Errorf("range %d on node %d: %w", r.State.Desc.ID, s.loop.Node, replicas.ErrNotHolder))
 		return
 	}
@@ -152,7 +152,7 @@ func (c *comparison) alone() bool {
 			return a.replica.ID == member.ID && (a.finding == unreached || slices.Contains(c.behind, member.ID))
 		})
 	}
-	if c.leaderState != nil && !c.replica.State.Desc.Majority(heard) {
+	if c.leadership != nil && !c.replica.State.Desc.Majority(heard) {
 		return false
 	}
 	// One that had passed the entry can give one at a later entry, if this replica gets there.
@@ -254,7 +254,7 @@ func (r *Upkeep) confirmCopy(target ranges.ReplicaID, done func(*state.Snapshot,
 	withAll := func(brief bool) {
 		// A snapshot cannot wait for those that are behind. They may have no replica, and wait for one too.
 		var behind []ranges.ReplicaID
-		if target == 0 && r.LeaderState != nil {
+		if target == 0 && r.Leadership() != nil {
 			for _, f := range r.FollowerStates() {
 				if f.Match < r.Group.Committed().Index && !f.NeedsSnapshot {
 					behind = append(behind, f.Replica)
@@ -292,13 +292,13 @@ func (r *Upkeep) confirmCopy(target ranges.ReplicaID, done func(*state.Snapshot,
 
 // nearestCaughtUp returns the nearest of a leader's caught-up followers among the given ones.
 func (r *Upkeep) nearestCaughtUp(among []ranges.Replica) (nearest ranges.Replica, ok bool) {
-	if r.LeaderState == nil {
+	if r.Leadership() == nil {
 		return nearest, false
 	}
 	trip := func(member ranges.Replica) time.Duration { return r.service.peers.Links.Find(member.Node).Trip() }
 	for _, f := range r.FollowerStates() {
 		member := r.Member(f.Replica)
-		if slices.Contains(among, member) && r.CaughtUp(f) && (!ok || trip(member) < trip(nearest)) {
+		if slices.Contains(among, member) && r.Leadership().Followers.CaughtUp(f) && (!ok || trip(member) < trip(nearest)) {
 			nearest, ok = member, true
 		}
 	}

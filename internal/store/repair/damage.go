@@ -104,9 +104,9 @@ func (r *Upkeep) noteDamage(span keys.Span, cause error) {
 	s.loop.Logger.Error("a replica is damaged, and will be refilled from its peers", "range", r.State.Desc.ID, "span", span, "error", cause)
 	s.loop.Counters.DamageFound++
 	r.MarkDamaged()
-	if r.LeaderState != nil {
+	if r.Leadership() != nil {
 		// A sole voter cannot step down, so the lease is dropped first.
-		r.SetPhase(keeper.Vacant)
+		r.Leadership().SetPhase(keeper.Vacant)
 		r.Resign()
 	}
 }
@@ -126,7 +126,7 @@ func (s *Service) tendDamaged() {
 	}
 	for _, r := range s.damaged {
 		d, leader := r.damage, r.Leader()
-		if r.LeaderState == nil && leader.ID != 0 && (leader.ID != d.pleadedTo || s.loop.Now.Mono.Sub(d.pleadedAt) >= pleaEvery) {
+		if r.Leadership() == nil && leader.ID != 0 && (leader.ID != d.pleadedTo || s.loop.Now.Mono.Sub(d.pleadedAt) >= pleaEvery) {
 			d.pleadedTo, d.pleadedAt = leader.ID, s.loop.Now.Mono
 			r.Correspondent(leader).Send(peer.DamagedTopic, 0, nil)
 		}
@@ -136,10 +136,10 @@ func (s *Service) tendDamaged() {
 
 // hearDamaged takes a follower's plea for a refill.
 func (r *Upkeep) hearDamaged(id ranges.ReplicaID) {
-	if _, member := r.State.Desc.Replica(id); !member || r.LeaderState == nil {
+	if _, member := r.State.Desc.Replica(id); !member || r.Leadership() == nil {
 		return
 	}
-	f := &r.LeaderState.Followers
+	f := &r.Leadership().Followers
 	if f.DamagedUntil == nil {
 		f.DamagedUntil = make(map[ranges.ReplicaID]clock.Mono)
 	}

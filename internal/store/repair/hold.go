@@ -98,7 +98,7 @@ func (r *Upkeep) settleHold(o *outgoing, index uint64) {
 		return
 	}
 	h.Index, h.until = index, now.Add(holdLasts)
-	if announced := h.announcedAt != o.heldAt; announced || r.LeaderState == nil {
+	if announced := h.announcedAt != o.heldAt; announced || r.Leadership() == nil {
 		h.announceUntil = h.until
 		r.announce(h)
 	}
@@ -141,13 +141,13 @@ func (r *Upkeep) hearHold(a *peer.OutOfBand) {
 
 // FollowCatchUp has a leader keep a hold up, and move it along, until its follower has caught up.
 func (r *Upkeep) FollowCatchUp(h *Hold) {
-	if r.LeaderState == nil || !h.Installed {
+	if r.Leadership() == nil || !h.Installed {
 		return
 	}
 	s, all := r.service, r.FollowerStates()
 	i := slices.IndexFunc(all, func(f consensus.Follower) bool { return f.Replica == h.follower })
 	switch {
-	case i < 0 || r.CaughtUp(all[i]) || s.peers.Node(r.Member(h.follower).Node).Condition == health.Silent:
+	case i < 0 || r.Leadership().Followers.CaughtUp(all[i]) || s.peers.Node(r.Member(h.follower).Node).Condition == health.Silent:
 	case !all[i].NeedsSnapshot:
 		// The next leader may take the hold for an acknowledgement, and shares only our committed entries.
 		r.HoldLog(h.follower, max(h.Index, min(all[i].Match, r.Group.Committed().Index)), s.loop.Node)
@@ -191,7 +191,7 @@ func (r *Upkeep) paceWrites() {
 	})
 	if slowed && !hs.slowed {
 		hs.allowed = written
-		if r.LeaderState != nil {
+		if r.Leadership() != nil {
 			r.service.loop.Logger.Warn("slowing a range's writes until its repair has caught up", "range", r.State.Desc.ID, "span", r.State.Desc.Span)
 		}
 	}

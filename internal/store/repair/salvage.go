@@ -72,8 +72,8 @@ func (r *Upkeep) tendSalvage() {
 	// A leader has applied all that is committed once it is past Elected. A candidate that
 	// keeps failing may need to send a snapshot before anybody can lead, and so may a leader
 	// whose first entry does not commit.
-	leads := r.LeaderState != nil && (r.LeaderState.Phase != keeper.Elected || s.loop.Now.Mono.Sub(r.Since) > salvageRetry || r.commitNeedsSnapshot())
-	needed := leads || d.overtaken || r.Leader().ID == 0 && r.Keeping.Campaigns > 1
+	leads := r.Leadership() != nil && (r.Leadership().Phase != keeper.Elected || s.loop.Now.Mono.Sub(r.Election().Since()) > salvageRetry || r.commitNeedsSnapshot())
+	needed := leads || d.overtaken || r.Leader().ID == 0 && r.Election().Campaigns() > 1
 	switch {
 	case d.salvage != nil:
 		d.salvage.advance()
@@ -171,7 +171,7 @@ func (v *salvage) catchUp() bool {
 	if v.later.Index <= r.Group.Committed().Index {
 		return false
 	}
-	if r.LeaderState != nil {
+	if r.Leadership() != nil {
 		r.Resign() // A leader takes nobody's word for a commit.
 	}
 	if !r.Group.CommitThrough(v.later) {
@@ -225,7 +225,7 @@ func (v *salvage) fail(err error) {
 		s.loop.Logger.Debug("a salvage failed", "range", r.State.Desc.ID, "error", err)
 		return
 	}
-	r.Keeping.BackoffUntil = s.loop.Now.Mono.Add(salvageTurn)
+	r.Election().StandAside(salvageTurn)
 	if !d.stranded {
 		s.loop.Logger.Error("a range cannot be repaired for now, and keeps its data: bring back its other replicas, or recover it",
 			"range", r.State.Desc.ID, "error", err)
@@ -249,7 +249,7 @@ func (s *Service) hearAskPiece(r *Upkeep, a *peer.OutOfBand) {
 	}
 	var piece state.Piece
 	reply := func() { a.Sender.Send(peer.PieceTopic, serial, piece.Encode()) }
-	if r != nil && r.LeaderState != nil && r.Damaged() && r.Group.Committed().Index < at.Index {
+	if r != nil && r.Leadership() != nil && r.Damaged() && r.Group.Committed().Index < at.Index {
 		// A leader takes nobody's word for a commit. If it needs a snapshot to commit anything itself,
 		// it and the asker would each wait for keys that the other has at a different entry.
 		r.Resign()

@@ -34,7 +34,7 @@ func (s *Service) sumSizes() {
 		if r.State.Unmeasured {
 			sum.Unmeasured++
 		}
-		if desc := r.State.Desc; r.LeaderState != nil && !desc.System() && desc.Span.IsGroup() {
+		if desc := r.State.Desc; r.Leadership() != nil && !desc.System() && desc.Span.IsGroup() {
 			sum.Largest = append(sum.Largest, stats.GroupSize{Group: string(desc.Span.Start), Bytes: r.State.Size})
 		}
 	}
@@ -92,6 +92,6 @@ func (m *measurement) step(err error) {
 
 func (m *measurement) propose(r *replicas.Replica) error {
 	c := replica.Command{Kind: replica.Resize, Data: m.at.Desc.Span.End, Growth: m.size - m.at.Size}
-	r.Propose(&c, consensus.Soon, replicas.Proposal{Done: m.end})
+	r.Leadership().Propose(&c, consensus.Soon, replicas.Proposal{Done: m.end})
 	return nil
 }

@@ -39,9 +39,9 @@ type snapshots struct {
 }
 
 type outgoing struct {
-	replica     *Upkeep
-	leaderState *replicas.LeaderState
-	to          ranges.Replica
+	replica    *Upkeep
+	leadership *replicas.Leadership
+	to         ranges.Replica
 	// spare is how many caught-up voters the range had when it was queued.
 	spare int
 	// forsaken means that another may be sent without waiting for this one's end.
@@ -78,12 +78,12 @@ func (s *Service) ForsakeAll(to ranges.NodeID) {
 
 // WantSnapshot queues one for another replica of r's range, unless it has one coming.
 func (r *Upkeep) WantSnapshot(id ranges.ReplicaID) {
-	o, q := &outgoing{replica: r, leaderState: r.LeaderState, to: r.Member(id)}, &r.service.snapshots
+	o, q := &outgoing{replica: r, leadership: r.Leadership(), to: r.Member(id)}, &r.service.snapshots
 	if q.wanted[o.key()] || r.Damaged() || r.sentByAnother(id) {
 		return
 	}
 	for _, f := range r.Group.Followers(nil) {
-		if r.LeaderState != nil && r.Member(f.Replica).Votes() && r.CaughtUp(f) {
+		if r.Leadership() != nil && r.Member(f.Replica).Votes() && r.Leadership().Followers.CaughtUp(f) {
 			o.spare++
 		}
 	}
@@ -108,7 +108,7 @@ func (s *Service) StartSnapshots() {
 	slices.SortStableFunc(q.queue, func(a, b *outgoing) int { return cmp.Compare(a.spare, b.spare) })
 	q.queue = slices.DeleteFunc(q.queue, func(o *outgoing) bool {
 		r := o.replica
-		if r.Closed || r.Damaged() || r.LeaderState != o.leaderState || r.State.Desc.Removed(o.to.ID) || r.sentByAnother(o.to.ID) {
+		if r.Closed || r.Damaged() || r.Leadership() != o.leadership || r.State.Desc.Removed(o.to.ID) || r.sentByAnother(o.to.ID) {
 			delete(q.wanted, o.key())
 			return true
 		}
@@ -152,8 +152,8 @@ func (s *Service) hasRoomFor(o *outgoing) bool {
 func (s *Service) sendSnapshot(o *outgoing) {
 	r, began := o.replica, s.loop.Now.Mono
 	s.snapshots.sending = append(s.snapshots.sending, o)
-	if r.LeaderState != nil {
-		r.WatchFollowers()
+	if r.Leadership() != nil {
+		r.Leadership().Followers.WatchFollowers()
 	}
 	r.holdForSnapshot(o)
 	r.confirmCopy(o.to.ID, func(snap *state.Snapshot, err error) {
@@ -190,11 +190,11 @@ func (s *Service) finishSnapshot(o *outgoing, began clock.Mono, index uint64, er
 	}
 	s.loop.Counters.SnapshotsSent++
 	r.settleHold(o, index)
-	if r.LeaderState != nil {
-		delete(r.LeaderState.Followers.DamagedUntil, o.to.ID)
+	if r.Leadership() != nil {
+		delete(r.Leadership().Followers.DamagedUntil, o.to.ID)
 		r.Group.Installed(o.to.ID, index)
-	} else if o.leaderState == nil {
-		r.VoterFilled(o.to.ID)
+	} else if o.leadership == nil {
+		r.Election().VoterFilled(o.to.ID)
 	}
 }
 

@@ -10,17 +10,17 @@ import (
 )
 
 // auditShared panics unless a review of the replica agrees with what its cohort has decided.
-func (r *Replica) auditShared(shared keeper.Decision) {
-	nodes, now := r.Set.schedule.memo.nodes, r.Set.Loop.Now.Mono
-	if !keeper.Agrees(shared, r.facts(), nodes, now) || len(r.missingNames()) > 0 {
+func (r *keeping) auditShared(shared keeper.Decision) {
+	nodes, now := r.set.schedule.memo.nodes, r.set.Loop.Now.Mono
+	if !keeper.Agrees(shared, r.facts(), nodes, now) || len(r.proving.missingNames()) > 0 {
 		r.failAudit(fmt.Sprintf("its cohort decides %+v", shared), keeper.Decide(r.facts(), nodes, now))
 	}
 }
 
 // auditPostponed panics if a follower whose leader stayed healthy would have anything to do a tick before the given time.
-func (r *Replica) auditPostponed(until clock.Mono) {
+func (r *keeping) auditPostponed(until clock.Mono) {
 	facts := r.facts()
-	if d := keeper.Decide(facts, r.Set.schedule.nodes, until.Add(-health.Tick)); d.Reason != keeper.Following && r.Set.Peers.Hears(facts.Leader) && facts.Self.Votes() {
+	if d := keeper.Decide(facts, r.set.schedule.nodes, until.Add(-health.Tick)); d.Reason != keeper.Following && r.set.Peers.Hears(facts.Leader) && facts.Self.Votes() {
 		r.failAudit("its deadline is put off", d)
 	}
 }
@@ -34,18 +34,18 @@ func (s *Set) auditSkipped() {
 	for r := range s.rows.With(rows.Following) {
 		// Its deadline may rest on an extension that has since been refused, as a review's may.
 		if !s.Peers.Hears(r.Leader()) || !r.Member(r.Self).Votes() {
-			r.failAudit("it is left to follow", keeper.Decide(r.facts(), s.schedule.nodes, now))
+			r.keeping.failAudit("it is left to follow", keeper.Decide(r.keeping.facts(), s.schedule.nodes, now))
 		}
 	}
 	for r := range s.rows.With(rows.Stranded) {
 		// A disk that stalls only adds a reason to wait.
-		d := keeper.Decide(r.facts(), s.schedule.nodes, now)
-		if d.Reason != keeper.DiskStalled && (d.Reason != keeper.NoMajority || !r.levelWithAllHeard()) {
-			r.failAudit("it is left stranded", d)
+		d := keeper.Decide(r.keeping.facts(), s.schedule.nodes, now)
+		if d.Reason != keeper.DiskStalled && (d.Reason != keeper.NoMajority || !r.fetching.levelWithAllHeard()) {
+			r.keeping.failAudit("it is left stranded", d)
 		}
 	}
 }
 
-func (r *Replica) failAudit(assumed string, own keeper.Decision) {
-	panic(fmt.Sprintf("range %d on node %d: %s, and a review decides %+v from %+v", r.State.Desc.ID, r.Set.Loop.Node, assumed, own, *r.facts()))
+func (r *keeping) failAudit(assumed string, own keeper.Decision) {
+	panic(fmt.Sprintf("range %d on node %d: %s, and a review decides %+v from %+v", r.State.Desc.ID, r.set.Loop.Node, assumed, own, *r.facts()))
 }

@@ -72,20 +72,20 @@ func (s *Set) chooseHeirs() {
 	var leases []balance.Lease
 	for r := range s.rows.LedBy(s.Loop.Node) {
 		if r.Holding() {
-			if t := r.LeaderState; r.rate() > 0 || t.heirs != (lease.Heirs{}) {
-				leases = append(leases, balance.Lease{Desc: r.State.Desc, Preferred: r.preferred(), Load: t.counted, Heirs: t.heirs})
+			if t := r.leadership; r.keeping.rate() > 0 || t.heirs != (lease.Heirs{}) {
+				leases = append(leases, balance.Lease{Desc: r.State.Desc, Preferred: r.keeping.preferred(), Load: t.counted, Heirs: t.heirs})
 			}
 		}
 	}
 	s.Peers.Planner.Plan(leases)
 	hastened := 0
 	for _, l := range leases {
-		if r := s.byID[l.Desc.ID]; r.LeaderState.heirs != l.Heirs {
+		if r := s.byID[l.Desc.ID]; r.leadership.heirs != l.Heirs {
 			// A peer's loss or return changes most heirs at once, just when the node has least CPU for renewals.
-			if r.LeaderState.heirs = l.Heirs; hastened < promptHeirs {
+			if r.leadership.heirs = l.Heirs; hastened < promptHeirs {
 				hastened++
-				r.LeaderState.renewAt = min(r.LeaderState.renewAt, s.Loop.Now.Mono)
-				r.remind()
+				r.leadership.renewAt = min(r.leadership.renewAt, s.Loop.Now.Mono)
+				r.keeping.remind()
 			}
 		}
 	}
@@ -93,22 +93,22 @@ func (s *Set) chooseHeirs() {
 
 // rate returns the range's requests a second, as far as this replica has counted them. It keeps the node's
 // load in step, or a hot range whose rate had just fallen would seem to leave a busy node behind if it moved.
-func (r *Replica) rate() float64 {
-	r.Keeping.load.Read(r.Shared.Requests.Load(), r.Set.Loop.Now.Mono)
-	rate := r.Keeping.load.Rate()
+func (r *keeping) rate() float64 {
+	r.meter.Read(r.Shared.Requests.Load(), r.set.Loop.Now.Mono)
+	rate := r.meter.Rate()
 	if r.Holding() {
-		r.Set.Peers.Planner.Load += rate - r.LeaderState.counted
-		r.LeaderState.counted = rate
+		r.set.Peers.Planner.Load += rate - r.leadership.counted
+		r.leadership.counted = rate
 	}
 	return rate
 }
 
 // load is rate, rounded.
-func (r *Replica) load() int { return int(math.Round(r.rate())) }
+func (r *keeping) load() int { return int(math.Round(r.rate())) }
 
 // inheritLoad has a new leader start from what the last holder measured, so that its node's load shows the range at once.
-func (r *Replica) inheritLoad() {
+func (r *keeping) inheritLoad() {
 	if load := float64(r.loggedLease().Load); load > r.rate() {
-		r.Keeping.load.Restart(load, r.Shared.Requests.Load(), r.Set.Loop.Now.Mono)
+		r.meter.Restart(load, r.Shared.Requests.Load(), r.set.Loop.Now.Mono)
 	}
 }

@@ -66,12 +66,12 @@ func (d *debt) payable(senders int, now clock.Mono) bool {
 	return len(d.queue) > 0 && (d.queue[0].ping && d.link.TakesPings() || d.link.TakesOldEntries(senders, now))
 }
 
-// lack is what one follower waits for. The LeaderState lists it until that has been sent.
+// lack is what one follower waits for. The Leadership lists it until that has been sent.
 type lack struct {
-	replica     *Replica
-	leaderState *LeaderState
-	follower    ranges.ReplicaID
-	link        *peer.Link
+	replica    *Replica
+	leadership *Leadership
+	follower   ranges.ReplicaID
+	link       *peer.Link
 	lackRank
 	// An urgent one is in two queues, and taken from whichever reaches it first.
 	urgent, taken bool
@@ -130,45 +130,44 @@ func (f *Followers) lacks(id ranges.ReplicaID) bool {
 }
 
 func (k *lack) unlist() {
-	f := &k.leaderState.Followers
+	f := &k.leadership.Followers
 	f.lacking = slices.DeleteFunc(f.lacking, func(other *lack) bool { return other == k })
 }
 
 // Lacks implements consensus.Owner.
 func (r *Replica) Lacks(follower ranges.ReplicaID) {
-	if r.queueLack(follower, lackRank{}) {
-		r.hastenCatchUps()
+	if r.leadership.Followers.queueLack(follower, lackRank{}) {
+		r.leadership.Followers.hastenCatchUps()
 	}
 }
 
 // queuePing has the follower pinged in its turn. The caller must call hastenCatchUps.
-func (r *Replica) queuePing(follower ranges.ReplicaID) {
+func (r *Followers) queuePing(follower ranges.ReplicaID) {
 	r.queueLack(follower, lackRank{ping: true})
 }
 
 // queueLack completes rank, and reports false if the follower waits for the same already.
-func (r *Replica) queueLack(follower ranges.ReplicaID, rank lackRank) bool {
-	f := &r.LeaderState.Followers
-	if slices.ContainsFunc(f.lacking, func(k *lack) bool { return k.follower == follower && k.ping == rank.ping }) {
+func (r *Followers) queueLack(follower ranges.ReplicaID, rank lackRank) bool {
+	if slices.ContainsFunc(r.lacking, func(k *lack) bool { return k.follower == follower && k.ping == rank.ping }) {
 		return false
 	}
-	member, preferred := r.Member(follower), r.preferred()
+	member, preferred := r.Member(follower), r.keeping.preferred()
 	rank.homeward = keeper.Preference(preferred, member.Region) < keeper.Preference(preferred, r.Member(r.Self).Region) &&
-		keeper.FirstAtHome(r.State.Desc, preferred, member, r.Set.schedule.nodes)
-	rank.load = r.Keeping.load.Rate()
-	k := &lack{replica: r, leaderState: r.LeaderState, follower: follower, link: r.Set.Peers.Link(member.Node), lackRank: rank}
-	f.lacking = append(f.lacking, k)
-	r.Set.catchUps.debtTo(k.link).queue.add(k)
+		keeper.FirstAtHome(r.State.Desc, preferred, member, r.set.schedule.nodes)
+	rank.load = r.keeping.meter.Rate()
+	k := &lack{replica: r.Replica, leadership: r.leadership, follower: follower, link: r.set.Peers.Link(member.Node), lackRank: rank}
+	r.lacking = append(r.lacking, k)
+	r.set.catchUps.debtTo(k.link).queue.add(k)
 	return true
 }
 
 // hastenCatchUps stops pacing a range's followers if it cannot do without them.
-func (r *Replica) hastenCatchUps() {
-	s, f := r.Set, &r.LeaderState.Followers
-	if len(f.lacking) == 0 || r.hasQuorumWithin(health.Strained) {
+func (r *Followers) hastenCatchUps() {
+	s := r.set
+	if len(r.lacking) == 0 || r.hasQuorumWithin(health.Strained) {
 		return
 	}
-	for _, k := range f.lacking {
+	for _, k := range r.lacking {
 		if !k.urgent && k.link.Condition() != health.Silent {
 			k.urgent, s.catchUps.urgent = true, append(s.catchUps.urgent, k)
 		}
@@ -184,7 +183,7 @@ type catchUpBatch struct {
 
 // add sends a ping at once, and plans a load.
 func (b *catchUpBatch) add(k *lack, now clock.Mono) {
-	if k.taken || k.replica.LeaderState != k.leaderState {
+	if k.taken || k.replica.leadership != k.leadership {
 		return
 	}
 	switch k.taken, k.cost = true, loadCost; {

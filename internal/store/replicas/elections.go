@@ -86,30 +86,58 @@ func (s *Set) campaignsDue() clock.Mono {
 	return clock.Never
 }
 
-func (r *Replica) campaign(rank int) {
-	s, k := r.Set, &r.Keeping
-	attempts := k.Campaigns
+// Election is one replica's part in choosing its range's leader.
+type Election struct {
+	*Replica
+	// since is when the leader or the term last changed.
+	since clock.Mono
+	// campaigns counts those since a leader was last known, and backoffUntil is the
+	// earliest time for the next.
+	campaigns    int
+	backoffUntil clock.Mono
+	// heldBackAt is when it last learned of an election that is under way, or zero.
+	heldBackAt clock.Mono
+	// firstInLine is the other replica that is expected to take over a range with no leader, or zero.
+	firstInLine ranges.ReplicaID
+	// candidate is the replica that last asked for its vote, and outrun is as in keeper.Range.
+	candidate, outrun ranges.ReplicaID
+	// reclaiming puts it first in the order of candidates, until a leader is known.
+	reclaiming bool
+}
+
+// Since returns when the leader or the term last changed.
+func (r *Election) Since() clock.Mono { return r.since }
+
+// Campaigns counts the replica's since a leader was last known.
+func (r *Election) Campaigns() int { return r.campaigns }
+
+// StandAside keeps the replica from campaigning for so long.
+func (r *Election) StandAside(length time.Duration) { r.backoffUntil = r.set.Loop.Now.Mono.Add(length) }
+
+func (r *Election) campaign(rank int) {
+	s := r.set
+	attempts := r.campaigns
 	if r.State.Desc.System() {
 		// Whatever has made its campaigns fail may end at any moment, and the range then has 3 s to find a holder.
 		attempts = min(attempts, fruitlessCampaigns-1)
 	}
-	k.BackoffUntil = s.Loop.Now.Mono.Add(keeper.Backoff(attempts, s.Loop.Random.Float64()) + r.electionExtension())
-	k.Campaigns++
-	r.watchGap()
+	r.backoffUntil = s.Loop.Now.Mono.Add(keeper.Backoff(attempts, s.Loop.Random.Float64()) + r.electionExtension())
+	r.campaigns++
+	r.gap.watchGap()
 	r.gap.Campaigns++
 	r.gap.Finish(measure.Turn, s.Loop.Now.Mono)
-	r.Takeover.standsIn = r.Group.Standing().Term + 1
-	r.considerOverride()
+	r.takeover.standsIn = r.Group.Standing().Term + 1
+	r.proving.considerOverride()
 	r.Cursor.ApplyDeferred() // A winner takes no write until the engine has these, and the votes take a round trip anyway.
 	// Only the best-placed follower does so, or two that timed out together would split the vote.
-	if rank == 0 && k.Campaigns == 1 && r.leaderSuspected() {
+	if rank == 0 && r.campaigns == 1 && r.leaderSuspected() {
 		r.Group.Stand()
 	} else {
 		r.Group.Campaign()
 	}
 	// A voter with a more recent log either wins by itself, or says that it cannot. This is for one that tries in vain.
-	if k.Campaigns > fruitlessCampaigns {
-		r.fetch()
+	if r.campaigns > fruitlessCampaigns {
+		r.fetching.fetch()
 	}
 	if !r.State.Desc.System() {
 		s.elections.left--
@@ -119,27 +147,27 @@ func (r *Replica) campaign(rank int) {
 
 // noteRival shortens the wait after a first campaign, if m shows that another replica has stood in the same
 // term. They may have split the vote. If the rival has won all the same, it will have been heard by then.
-func (r *Replica) noteRival(m *consensus.Message) {
-	s, k := r.Set, &r.Keeping
-	if m.Kind == consensus.Vote && k.Campaigns == 1 && m.Term == r.Takeover.standsIn && r.Takeover.Inquiry.Term == m.Term {
-		k.BackoffUntil = min(k.BackoffUntil, s.Loop.Now.Mono.Add(keeper.SplitVoteTime+s.Peers.Self.Lag.TimeoutExtension()))
+func (r *Election) noteRival(m *consensus.Message) {
+	s := r.set
+	if m.Kind == consensus.Vote && r.campaigns == 1 && m.Term == r.takeover.standsIn && r.takeover.Inquiry.Term == m.Term {
+		r.backoffUntil = min(r.backoffUntil, s.Loop.Now.Mono.Add(keeper.SplitVoteTime+s.Peers.Self.Lag.TimeoutExtension()))
 		r.Poke()
 	}
 }
 
 // electionExtension is added to the time that an election is given.
-func (r *Replica) electionExtension() time.Duration {
-	extension := max(r.Set.Peers.Self.Lag.TimeoutExtension(), keeper.DistanceTime(r.farthestTrip(), r.usualSync()))
-	if holder := r.Set.Peers.Node(r.Subject().Node); keeper.Suspected(holder.Quiet) {
+func (r *Election) electionExtension() time.Duration {
+	extension := max(r.set.Peers.Self.Lag.TimeoutExtension(), keeper.DistanceTime(r.farthestTrip(), r.usualSync()))
+	if holder := r.set.Peers.Node(r.takeover.Subject().Node); keeper.Suspected(holder.Quiet) {
 		return max(extension, keeper.StormTime(r.State.Desc, holder.Work))
 	}
 	return extension
 }
 
 // farthestTrip returns the longest round trip to a voter that is heard. It leaves out queues, which have their own allowance.
-func (r *Replica) farthestTrip() (longest time.Duration) {
+func (r *Election) farthestTrip() (longest time.Duration) {
 	for _, member := range r.State.Desc.Replicas {
-		if l := r.Set.Peers.Link(member.Node); l != nil && member.Votes() && l.Condition() != health.Silent {
+		if l := r.set.Peers.Link(member.Node); l != nil && member.Votes() && l.Condition() != health.Silent {
 			longest = max(longest, l.Distance())
 		}
 	}
@@ -147,25 +175,25 @@ func (r *Replica) farthestTrip() (longest time.Duration) {
 }
 
 // usualSync stands for the voters' syncs, which they report only once they are slow.
-func (r *Replica) usualSync() time.Duration { return r.Set.Peers.Self.Disk.Usual() }
+func (r *Election) usualSync() time.Duration { return r.set.Peers.Self.Disk.Usual() }
 
 // HoldBack gives an election that is under way time to finish.
-func (r *Replica) HoldBack() {
-	r.Keeping.BackoffUntil = max(r.Keeping.BackoffUntil, r.Set.Loop.Now.Mono.Add(keeper.ElectionTime+r.electionExtension()))
-	r.Keeping.heldBackAt = r.Set.Loop.Now.Mono
+func (r *Election) HoldBack() {
+	r.backoffUntil = max(r.backoffUntil, r.set.Loop.Now.Mono.Add(keeper.ElectionTime+r.electionExtension()))
+	r.heldBackAt = r.set.Loop.Now.Mono
 }
 
 // Reclaim has a leader campaign at once, when a later term has deposed it and brought no
 // rival. That term is usually of a campaign that was cut off. The followers may not have
 // heard of it, and would back nobody else until the lease had lapsed.
-func (r *Replica) Reclaim() {
-	r.Keeping.BackoffUntil, r.Keeping.heldBackAt, r.Keeping.reclaiming = 0, 0, true
+func (r *Election) Reclaim() {
+	r.backoffUntil, r.heldBackAt, r.reclaiming = 0, 0, true
 }
 
 // leaderSuspected reports whether a majority of the voters have just said that they do not hear
 // the leader. They would grant a pre-vote, so asking for one would only cost a round trip.
-func (r *Replica) leaderSuspected() bool {
-	s, leader := r.Set, r.Leader()
+func (r *Election) leaderSuspected() bool {
+	s, leader := r.set, r.Leader()
 	return leader.ID != 0 && s.Peers.ConditionOf(leader.Node) < health.Healthy && r.State.Desc.Majority(func(member ranges.Replica) bool {
 		l := s.Peers.Link(member.Node)
 		return member.ID == r.Self || l != nil && l.Heartbeats.Suspects(leader.Node, s.Loop.Now.Mono)
@@ -175,8 +203,8 @@ func (r *Replica) leaderSuspected() bool {
 // campaignIsPremature reports whether the leader has only just timed out, and too few voters would back a campaign
 // yet. Those that still hear the leader would ignore a pre-vote, and the next would wait out a whole election.
 // Those that are falling quiet themselves suggest that it is this node which has been cut off.
-func (r *Replica) campaignIsPremature() bool {
-	s, now := r.Set, r.Set.Loop.Now.Mono
+func (r *Election) campaignIsPremature() bool {
+	s, now := r.set, r.set.Loop.Now.Mono
 	leader := s.Peers.Link(r.Leader().Node)
 	if leader == nil || !keeper.JustTimedOut(leader.QuickQuiet) {
 		return false

@@ -12,16 +12,16 @@ import (
 // ProposeEpoch has a leader start a recovery epoch. It needs no lease. The epoch continues from
 // the last write before it in the log, so a leader that may lack acknowledged writes must propose
 // it before any write of its own. done may be nil.
-func (r *Replica) ProposeEpoch(forked bool, done func(error)) {
+func (r *Leadership) ProposeEpoch(forked bool, done func(error)) {
 	final := r.Outlook().Final
 	seen := max(final.Desc.Generation, uint64(final.Lease.Sequence), uint64(final.Revision))
-	now := r.Set.Loop.Now.Wall.Time()
+	now := r.set.Loop.Now.Wall.Time()
 	// Feeds and the ledger compare the epochs of different ranges, so this one must pass every other, and the leases that followed.
 	// While the clock does that, a leap for each of a thousand ranges would only take them all ahead of it.
-	if highest := r.Set.Lifecycle.HighestEpoch(); highest >= ranges.NextRecoveryEpoch(now.Add(time.Second), 0) {
+	if highest := r.set.Lifecycle.HighestEpoch(); highest >= ranges.NextRecoveryEpoch(now.Add(time.Second), 0) {
 		seen = max(seen, uint64(highest))
 	}
-	epoch := max(ranges.NextRecoveryEpoch(now, seen), r.Set.Lifecycle.HighestEpoch()+1)
+	epoch := max(ranges.NextRecoveryEpoch(now, seen), r.set.Lifecycle.HighestEpoch()+1)
 	c := replica.Command{Kind: replica.NewEpoch, Recovery: epoch, Forked: forked}
 	r.addProposal(Proposal{position: r.append(&c, consensus.Announced), Done: done})
 }
@@ -50,8 +50,8 @@ func (r *Replica) pendingOverride() (inherited uint64, before replica.Position) 
 // applyEpoch follows the start of a recovery epoch, which has ended the lease.
 func (r *Replica) applyEpoch() {
 	if r.Holding() {
-		r.SetPhase(keeper.Vacant)
+		r.leadership.SetPhase(keeper.Vacant)
 	}
 	r.saveDescriptor()
-	r.Set.Lifecycle.NoteEpoch(r)
+	r.set.Lifecycle.NoteEpoch(r)
 }

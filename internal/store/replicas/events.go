@@ -29,7 +29,7 @@ func (s *Set) Region() string {
 func (s *Set) Vetted() {
 	for _, e := range s.Index.Current {
 		// Most ranges have a leader, which pings us as soon as it hears a heartbeat.
-		e.Replica.HoldBack()
+		e.Replica.election.HoldBack()
 	}
 }
 
@@ -42,27 +42,27 @@ func (s *Set) PeersChanged(changes []peer.Change) {
 		}
 	}
 	for r := range prefetched(s.rows.Concerned(leaders, peers)) {
-		r.hear(changes)
+		r.keeping.hear(changes)
 	}
 }
 
 // hear has the keeper look again, if a change could alter its last decision.
-func (r *Replica) hear(changes []peer.Change) {
+func (r *keeping) hear(changes []peer.Change) {
 	for _, c := range changes {
 		member, shared := r.State.Desc.On(c.Node)
 		switch {
 		case !shared && r.stranger.Node != c.Node:
-		case r.Holding() && !r.Set.Peers.Reaches(c.Node) && !c.Returned && r.Serving() && r.HearsQuorum():
+		case r.Holding() && !r.set.Peers.Reaches(c.Node) && !c.Returned && r.Serving() && r.HearsQuorum():
 			// It can do without that peer, and the peer's own ranges are waiting for this turn to end.
-		case r.LeaderState != nil:
+		case r.leadership != nil:
 			r.remind()
 			if shared && c.Returned {
-				r.repair(member.ID)
+				r.leadership.Followers.repair(member.ID)
 			}
-		case !c.Turned || r.Keeping.awaitsCampaign():
-		case r.Keeping.Reason != keeper.Following || r.Leader().Node == c.Node:
-			r.forgetCandidate(c.Node)
-			r.forgetLevels()
+		case !c.Turned || r.awaitsCampaign():
+		case r.reason != keeper.Following || r.Leader().Node == c.Node:
+			r.election.forgetCandidate(c.Node)
+			r.fetching.forgetLevels()
 			r.Poke()
 		}
 	}
@@ -75,7 +75,7 @@ func (s *Set) PeerRestarted(node ranges.NodeID) {
 			e.Replica.Group.ForgetLeader()
 		}
 		if _, shared := e.Desc.On(node); shared {
-			e.Replica.forgetLevels()
+			e.Replica.fetching.forgetLevels()
 		}
 	}
 }
@@ -85,9 +85,9 @@ func (s *Set) ClaimChanged(node ranges.NodeID, succeeded bool) {
 	for _, e := range s.Index.Current {
 		if member, shared := e.Desc.On(node); shared {
 			if succeeded {
-				e.Replica.Takeover.Inquiry.Forget(member.ID)
+				e.Replica.takeover.Inquiry.Forget(member.ID)
 			}
-			e.Replica.reweigh()
+			e.Replica.proving.reweigh()
 		}
 	}
 }
@@ -95,14 +95,14 @@ func (s *Set) ClaimChanged(node ranges.NodeID, succeeded bool) {
 // Settled implements peer.Replicas.
 func (s *Set) Settled(q support.Question) {
 	if r := s.byID[q.Range]; r != nil {
-		r.answer(q, s.Loop.Now.Mono)
+		r.takeover.answer(q, s.Loop.Now.Mono)
 	}
 }
 
 // Excepted implements peer.Replicas.
 func (s *Set) Excepted(node ranges.NodeID, id ranges.ID, term uint64) {
 	if r := s.byID[id]; r != nil {
-		r.hearName(node, term)
+		r.takeover.hearName(node, term)
 	}
 }
 
@@ -110,31 +110,31 @@ func (s *Set) Excepted(node ranges.NodeID, id ranges.ID, term uint64) {
 func (s *Set) StreakChanged() {
 	for r := range s.rows.LedBy(s.Loop.Node) {
 		if r.Holding() {
-			r.remind()
+			r.keeping.remind()
 		}
 	}
 }
 
 // PieceSent implements peer.Replicas.
 func (s *Set) PieceSent(id ranges.ID) {
-	if r := s.byID[id]; r != nil && r.LeaderState != nil {
-		r.Keeping.pieceAt = s.Loop.Now.Mono
+	if r := s.byID[id]; r != nil && r.leadership != nil {
+		r.keeping.pieceAt = s.Loop.Now.Mono
 	}
 }
 
 // PieceReceived implements peer.Replicas.
 func (s *Set) PieceReceived(id ranges.ID, from ranges.NodeID) {
 	if r := s.byID[id]; r != nil && r.Leader().Node == from {
-		r.Keeping.pieceAt = s.Loop.Now.Mono
+		r.keeping.pieceAt = s.Loop.Now.Mono
 	}
 }
 
 // carriedUntil returns how long the range does not count as stuck, because its renewals wait
 // behind a multipart message that is moving. A new leader would only begin to send it again. The lease
 // itself still runs out, so this has no bearing on who may serve.
-func (r *Replica) carriedUntil() clock.Mono {
-	if r.Keeping.pieceAt == 0 {
+func (r *keeping) carriedUntil() clock.Mono {
+	if r.pieceAt == 0 {
 		return 0
 	}
-	return r.Keeping.pieceAt.Add(keeper.TimingOf(r.State.Desc).Lease)
+	return r.pieceAt.Add(keeper.TimingOf(r.State.Desc).Lease)
 }

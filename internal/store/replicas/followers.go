@@ -24,10 +24,10 @@ const (
 
 // watch says that by the time due, followers should have the entries through index, which the leader had at since.
 type watch struct {
-	replica     *Replica
-	leaderState *LeaderState
-	index       uint64
-	since, due  clock.Mono
+	replica    *Replica
+	leadership *Leadership
+	index      uint64
+	since, due clock.Mono
 }
 
 // watchQueue is in order of time. Only a range with entries that some healthy follower may lack is ever there.
@@ -39,6 +39,7 @@ type watchQueue struct {
 
 // Followers is what a leader knows of them beyond what Raft does.
 type Followers struct {
+	*Leadership
 	// watch numbers the range's watch among all that the node has had, from 1, or is zero.
 	watch int
 	// Behind lists those that failed the last check.
@@ -55,36 +56,36 @@ type Followers struct {
 }
 
 // WatchFollowers has a leader check, a little later, that its followers have its entries so far.
-func (r *Replica) WatchFollowers() {
-	if r.LeaderState.Followers.watch == 0 {
-		r.watchFor(r.Group.Last(), r.Set.Loop.Now.Mono)
+func (r *Followers) WatchFollowers() {
+	if r.watch == 0 {
+		r.watchFor(r.Group.Last(), r.set.Loop.Now.Mono)
 	}
 }
 
-func (r *Replica) watchFor(index uint64, since clock.Mono) {
-	s := r.Set
+func (r *Followers) watchFor(index uint64, since clock.Mono) {
+	s := r.set
 	q := &s.watched
-	q.list = append(q.list, watch{r, r.LeaderState, index, since, s.Loop.Now.Mono.Add(peer.FollowerCheck + s.Peers.Self.Lag.TimeoutExtension())})
-	r.LeaderState.Followers.watch = q.taken + len(q.list)
+	q.list = append(q.list, watch{r.Replica, r.leadership, index, since, s.Loop.Now.Mono.Add(peer.FollowerCheck + s.Peers.Self.Lag.TimeoutExtension())})
+	r.watch = q.taken + len(q.list)
 }
 
 // checkEarly follows an acknowledgement. If no follower lacks anything, the check is made now, while the
 // replica is in the processor's cache.
-func (r *Replica) checkEarly() {
-	s, f := r.Set, &r.LeaderState.Followers
-	if f.watch == 0 || !r.Group.AllMatch() || slices.ContainsFunc(r.State.Desc.Replicas, func(member ranges.Replica) bool { return !r.proved(member) }) {
+func (r *Followers) checkEarly() {
+	s := r.set
+	if r.watch == 0 || !r.Group.AllMatch() || slices.ContainsFunc(r.State.Desc.Replicas, func(member ranges.Replica) bool { return !r.proving.proved(member) }) {
 		return
 	}
-	s.watched.list[f.watch-1-s.watched.taken].replica, f.watch = nil, 0
-	if len(f.Behind) > 0 || s.Loop.Now.Mono >= f.quorum.staleAt {
-		f.Behind = f.Behind[:0]
+	s.watched.list[r.watch-1-s.watched.taken].replica, r.watch = nil, 0
+	if len(r.Behind) > 0 || s.Loop.Now.Mono >= r.quorum.staleAt {
+		r.Behind = r.Behind[:0]
 		r.chooseQuorum()
 	}
 }
 
 // FollowerStates is good until the next call for any replica.
 func (r *Replica) FollowerStates() []consensus.Follower {
-	scratch := &r.Set.scratch
+	scratch := &r.set.scratch
 	*scratch = r.Group.Followers((*scratch)[:0])
 	return *scratch
 }
@@ -109,16 +110,16 @@ func (s *Set) CheckFollowers() {
 			}
 		})
 		for _, w := range batch {
-			if w.replica != nil && w.replica.LeaderState == w.leaderState {
-				w.replica.check(w)
+			if w.replica != nil && w.replica.leadership == w.leadership {
+				w.replica.leadership.Followers.check(w)
 			}
 		}
 	}
 	q.list, q.taken = slices.Delete(q.list, 0, due), q.taken+due
 }
 
-func (r *Replica) check(w watch) {
-	r.LeaderState.Followers.watch = 0
+func (r *Followers) check(w watch) {
+	r.watch = 0
 	r.noteStragglers()
 	switch behind, awaited := r.findBehind(w); {
 	case awaited:
@@ -130,14 +131,14 @@ func (r *Replica) check(w watch) {
 
 // findBehind notes the followers that lack the watched entry or are not proved, and pings those that
 // it could help. It reports whether any is on a healthy node, and whether the answer of any may still come.
-func (r *Replica) findBehind(w watch) (behind, awaited bool) {
-	s, f := r.Set, &r.LeaderState.Followers
-	f.Behind = f.Behind[:0]
+func (r *Followers) findBehind(w watch) (behind, awaited bool) {
+	s := r.set
+	r.Behind = r.Behind[:0]
 	for _, follower := range r.FollowerStates() {
-		if follower.Replicating && follower.Match >= w.index && r.proved(r.Member(follower.Replica)) {
+		if follower.Replicating && follower.Match >= w.index && r.proving.proved(r.Member(follower.Replica)) {
 			continue
 		}
-		f.Behind = append(f.Behind, follower.Replica)
+		r.Behind = append(r.Behind, follower.Replica)
 		l := s.Peers.Link(r.Member(follower.Replica).Node)
 		if l.Condition() == health.Silent {
 			continue // Its return is an event.
@@ -145,7 +146,7 @@ func (r *Replica) findBehind(w watch) (behind, awaited bool) {
 		l.BehindAt = s.Loop.Now.Mono
 		behind = true
 		switch {
-		case l.Out.Congested() || f.lacks(follower.Replica):
+		case l.Out.Congested() || r.lacks(follower.Replica):
 		case !r.State.Desc.System() && l.MayYetAnswer(w.since, s.Loop.Now.Mono):
 			awaited = true
 		default:
@@ -161,11 +162,11 @@ func (r *Replica) findBehind(w watch) (behind, awaited bool) {
 }
 
 // repair brings back a follower whose node has returned. It may not know who leads.
-func (r *Replica) repair(follower ranges.ReplicaID) {
-	if f := &r.LeaderState.Followers; !slices.Contains(f.Behind, follower) {
+func (r *Followers) repair(follower ranges.ReplicaID) {
+	if f := &r.Followers; !slices.Contains(f.Behind, follower) {
 		f.Behind = append(f.Behind, follower)
 	}
-	r.Set.Peers.Link(r.Member(follower).Node).BehindAt = r.Set.Loop.Now.Mono
+	r.set.Peers.Link(r.Member(follower).Node).BehindAt = r.set.Loop.Now.Mono
 	r.queuePing(follower)
 	r.hastenCatchUps()
 	r.WatchFollowers()
@@ -173,38 +174,38 @@ func (r *Replica) repair(follower ranges.ReplicaID) {
 
 // hastenSnapshot does not wait for the next check of a follower, since a new leader
 // may be unable to commit anything without it.
-func (r *Replica) hastenSnapshot(id ranges.ReplicaID) {
+func (r *Followers) hastenSnapshot(id ranges.ReplicaID) {
 	if slices.ContainsFunc(r.FollowerStates(), func(f consensus.Follower) bool { return f.Replica == id && f.NeedsSnapshot }) {
 		r.Upkeep.WantSnapshot(id)
 	}
 }
 
 // filling reports whether a follower waits for a snapshot, and its node is taking others. A new leader would go to the back of that queue.
-func (r *Replica) filling() bool {
+func (r *Followers) filling() bool {
 	return slices.ContainsFunc(r.State.Desc.Replicas, func(member ranges.Replica) bool {
-		l := r.Set.Peers.Link(member.Node)
+		l := r.set.Peers.Link(member.Node)
 		return l != nil && l.QuickSnapshots && l.Condition() != health.Silent && member.Votes() && r.Upkeep.SnapshotWanted(member.ID)
 	})
 }
 
 // noteAbsent follows a report that a follower's node has no such replica.
 func (r *Replica) noteAbsent(id ranges.ReplicaID) {
-	if r.LeaderState == nil {
+	if r.leadership == nil {
 		// A voter that skips a split, by a snapshot of the parent or by leaving it,
 		// never gets the right half. It cannot vote until it has one, so if most are
 		// like that there will never be a leader to send it.
-		if _, member := r.State.Desc.Replica(id); member && (r.Keeping.Campaigns > 1 || r.fetching.rounds > 1 || r.State.Desc.System()) {
+		if _, member := r.State.Desc.Replica(id); member && (r.election.campaigns > 1 || r.fetching.rounds > 1 || r.State.Desc.System()) {
 			r.Upkeep.WantSnapshot(id)
 			if r.State.Desc.System() {
 				// It is refused until the parent has caught up there, and only the
 				// next campaign sends another.
-				r.Keeping.BackoffUntil = min(r.Keeping.BackoffUntil, r.Set.Loop.Now.Mono.Add(keeper.ElectionTime))
+				r.election.backoffUntil = min(r.election.backoffUntil, r.set.Loop.Now.Mono.Add(keeper.ElectionTime))
 				r.Poke()
 			}
 		}
 		return
 	}
-	f, now := &r.LeaderState.Followers, r.Set.Loop.Now.Mono
+	f, now := &r.leadership.Followers, r.set.Loop.Now.Mono
 	switch first, noted := f.absent[id]; {
 	case !noted:
 		if f.absent == nil {
@@ -215,20 +216,20 @@ func (r *Replica) noteAbsent(id ranges.ReplicaID) {
 		delete(f.absent, id)
 		r.Upkeep.WantSnapshot(id)
 	}
-	r.WatchFollowers()
+	r.leadership.Followers.WatchFollowers()
 }
 
 // CaughtUp reports whether f has nearly all of a leader's log, is keeping up, is proved, and is not damaged.
-func (r *Replica) CaughtUp(f consensus.Follower) bool {
-	t := r.LeaderState
+func (r *Followers) CaughtUp(f consensus.Follower) bool {
+	t := r.leadership
 	return f.Replicating && f.Match >= t.acquired && r.Group.Last()-f.Match <= r.takeOverLag(f.Replica) &&
-		r.Set.Loop.Now.Mono >= t.Followers.DamagedUntil[f.Replica] && r.enrolled(r.Member(f.Replica)) &&
-		!slices.Contains(t.Followers.Behind, f.Replica) && r.Set.Peers.ConditionOf(r.Member(f.Replica).Node) >= health.Healthy
+		r.set.Loop.Now.Mono >= t.Followers.DamagedUntil[f.Replica] && r.proving.enrolled(r.Member(f.Replica)) &&
+		!slices.Contains(t.Followers.Behind, f.Replica) && r.set.Peers.ConditionOf(r.Member(f.Replica).Node) >= health.Healthy
 }
 
 // takeOverLag returns how many entries a follower may lack and still be keeping up.
-func (r *Replica) takeOverLag(follower ranges.ReplicaID) uint64 {
-	return entriesInFlight(r.rate(), r.Set.Peers.Link(r.Member(follower).Node).Distance())
+func (r *Followers) takeOverLag(follower ranges.ReplicaID) uint64 {
+	return entriesInFlight(r.keeping.rate(), r.set.Peers.Link(r.Member(follower).Node).Distance())
 }
 
 // entriesInFlight allows for appends and replies that each wait for a tick, and for one more tick of syncs and bursts.
@@ -237,8 +238,8 @@ func entriesInFlight(rate float64, trip time.Duration) uint64 {
 }
 
 // MayTakeOver reports whether a lease sent to the follower would be served at once.
-func (r *Replica) MayTakeOver(id ranges.ReplicaID) bool {
-	s := r.Set
-	return s.Loop.Now.Mono >= max(r.Keeping.movesResumeAt, r.LeaderState.declinedUntil[id]) && !s.Peers.Link(r.Member(id).Node).Out.Congested() &&
+func (r *Followers) MayTakeOver(id ranges.ReplicaID) bool {
+	s := r.set
+	return s.Loop.Now.Mono >= max(r.handover.movesResumeAt, r.declinedUntil[id]) && !s.Peers.Link(r.Member(id).Node).Out.Congested() &&
 		slices.ContainsFunc(r.FollowerStates(), func(f consensus.Follower) bool { return f.Replica == id && r.CaughtUp(f) })
 }

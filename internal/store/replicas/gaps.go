@@ -18,6 +18,7 @@ const lastingGap = 3 * time.Second
 
 // gap is one replica's record of a time without a lease. No decision depends on it.
 type gap struct {
+	*Replica
 	// Takeover is zero while the range has a lease.
 	measure.Takeover
 	// timed means that the replica has seen a lease, and so sees each gap's start.
@@ -25,59 +26,59 @@ type gap struct {
 }
 
 // leased reports whether the range is served, as far as the replica can tell.
-func (r *Replica) leased() bool {
-	if r.LeaderState != nil {
+func (r *gap) leased() bool {
+	if r.leadership != nil {
 		return r.Serving()
 	}
 	held := r.State.Lease
-	return r.Keeping.Reason == keeper.Learning || r.Keeping.Reason == keeper.CatchingUp && r.Set.Peers.ConditionOf(r.Leader().Node) >= health.Healthy ||
-		r.Keeping.Reason == keeper.Following && held.Held() && held.Term == r.Group.Standing().Term
+	return r.keeping.reason == keeper.Learning || r.keeping.reason == keeper.CatchingUp && r.set.Peers.ConditionOf(r.Leader().Node) >= health.Healthy ||
+		r.keeping.reason == keeper.Following && held.Held() && held.Term == r.Group.Standing().Term
 }
 
 // watchGap opens or closes the replica's gap.
-func (r *Replica) watchGap() {
-	s, g := r.Set, &r.gap
+func (r *gap) watchGap() {
+	s := r.set
 	switch leased := r.leased(); {
 	case leased:
 		r.closeGap()
-	case g.Began == 0:
-		g.Began = s.Loop.Now.Mono
+	case r.Began == 0:
+		r.Began = s.Loop.Now.Mono
 		// Clients have been waiting since the holder fell quiet, not since we noticed.
-		if held := r.State.Lease; g.timed && held.Held() && held.Holder.Replica != r.Self {
-			if l := s.Peers.Link(r.Member(held.Holder.Replica).Node); l != nil && l.Quiet(g.Began) >= peer.RedirectQuiet {
-				g.Began = max(l.Heard(), g.Began.Add(-2*health.Silence), s.Peers.Self.StartedAt)
+		if held := r.State.Lease; r.timed && held.Held() && held.Holder.Replica != r.Self {
+			if l := s.Peers.Link(r.Member(held.Holder.Replica).Node); l != nil && l.Quiet(r.Began) >= peer.RedirectQuiet {
+				r.Began = max(l.Heard(), r.Began.Add(-2*health.Silence), s.Peers.Self.StartedAt)
 			}
 		}
-		g.Finish(measure.Detection, s.Loop.Now.Mono)
-		s.rows.SetGap(r.Keeping.row, g.Began)
+		r.Finish(measure.Detection, s.Loop.Now.Mono)
+		s.rows.SetGap(r.keeping.row, r.Began)
 	}
 }
 
 // closeGap notes that the range has a lease. Only its holder times the gap.
-func (r *Replica) closeGap() {
-	s, g := r.Set, &r.gap
-	if g.Began != 0 && g.timed && r.LeaderState != nil {
+func (r *gap) closeGap() {
+	s := r.set
+	if r.Began != 0 && r.timed && r.leadership != nil {
 		histograms := &s.Loop.Timings.Recoveries
-		if r.handedOver(g.Began) {
+		if r.handedOver(r.Began) {
 			histograms = &s.Loop.Timings.Handovers
-		} else if g.Campaigns > 0 {
-			g.Finish(measure.CatchUp, s.Loop.Now.Mono)
-			g.AddTo(&s.Loop.Timings.TakeoverSteps)
-			s.gaps.takeovers.Add(g.Takeover, r.State.Desc.ID, r.load(), r.longestParked())
+		} else if r.Campaigns > 0 {
+			r.Finish(measure.CatchUp, s.Loop.Now.Mono)
+			r.AddTo(&s.Loop.Timings.TakeoverSteps)
+			s.gaps.takeovers.Add(r.Takeover, r.State.Desc.ID, r.keeping.load(), r.parking.longestParked())
 		}
-		histograms[r.State.Desc.Space].Add(s.Loop.Now.Mono.Sub(g.Began), 1)
+		histograms[r.State.Desc.Space].Add(s.Loop.Now.Mono.Sub(r.Began), 1)
 	}
-	if g.Began != 0 {
-		g.Takeover = measure.Takeover{}
-		s.rows.SetGap(r.Keeping.row, 0)
+	if r.Began != 0 {
+		r.Takeover = measure.Takeover{}
+		s.rows.SetGap(r.keeping.row, 0)
 	}
-	g.timed = true
+	r.timed = true
 }
 
 // handedOver reports whether the lease was acquired after the given time, from a
 // holder that had released it.
-func (r *Replica) handedOver(after clock.Mono) bool {
-	h, now := &r.history, r.Set.Loop.Now
+func (r *gap) handedOver(after clock.Mono) bool {
+	h, now := &r.history, r.set.Loop.Now
 	return h.count >= 2 && h.before(1).Released && now.Wall.Sub(h.before(0).At) <= now.Mono.Sub(after)+health.Tick
 }
 
@@ -103,7 +104,7 @@ func (s *Set) SumGaps() (sums [2]stats.Gaps) {
 		if left > 0 && row > c.asked && s.rows.Stance(row) != rows.Stranded {
 			r := s.rows.Owner(row)
 			left, c.asked = left-1, row
-			if r.watchGap(); r.gap.Began == 0 {
+			if r.gap.watchGap(); r.gap.Began == 0 {
 				continue
 			}
 		}

@@ -4,10 +4,25 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
+
+// handover is a replica's part in the planned moves of its range's lease. It outlives
+// a leadership, since a target that stands and loses ends that.
+type handover struct {
+	*Replica
+	// declineAt is when a follower that has refused a move next tells its leader so. It is zero once it could take over.
+	declineAt clock.Mono
+	// No move starts before movesResumeAt, unless the last one's target, sentTo, has had the lease.
+	sentTo        ranges.ReplicaID
+	movesResumeAt clock.Mono
+	heldVote      *heldVote
+	transfer      transfer
+	detour        keeper.Detour
+}
 
 // heldVote is the request for a vote from the target of a move, which the old holder has yet to answer.
 //
@@ -20,24 +35,23 @@ type heldVote struct {
 }
 
 // holdsVote reports whether m has been put aside.
-func (r *Replica) holdsVote(m *consensus.Message) bool {
-	k := &r.Keeping
-	if m.Kind != consensus.Vote || m.From != k.sentTo || k.heldVote != nil || !r.movingWithWrites() {
+func (r *handover) holdsVote(m *consensus.Message) bool {
+	if m.Kind != consensus.Vote || m.From != r.sentTo || r.heldVote != nil || !r.movingWithWrites() {
 		return false
 	}
-	k.heldVote = &heldVote{*m, r.Set.Loop.Now.Mono.Add(health.Tick)}
+	r.heldVote = &heldVote{*m, r.set.Loop.Now.Mono.Add(health.Tick)}
 	r.Poke()
 	return true
 }
 
-func (r *Replica) movingWithWrites() bool {
-	return r.LeaderState != nil && r.LeaderState.Phase == keeper.Moving && slices.ContainsFunc(r.proposals, func(p Proposal) bool { return p.write != nil })
+func (r *handover) movingWithWrites() bool {
+	return r.leadership != nil && r.leadership.Phase == keeper.Moving && slices.ContainsFunc(r.proposals, func(p Proposal) bool { return p.write != nil })
 }
 
 // releaseVote answers a request that has been held for long enough.
-func (r *Replica) releaseVote() {
-	if held := r.Keeping.heldVote; held != nil && (!r.movingWithWrites() || r.Set.Loop.Now.Mono >= held.until) {
-		r.Keeping.heldVote = nil
+func (r *handover) releaseVote() {
+	if held := r.heldVote; held != nil && (!r.movingWithWrites() || r.set.Loop.Now.Mono >= held.until) {
+		r.heldVote = nil
 		r.step(&held.request)
 	}
 }

@@ -7,11 +7,14 @@ import (
 
 const (
 	historyLength = 8
-	CauseSplit    = "the range was split off"
+	causeSplit    = "the range was split off"
 )
 
 // history is a replica's latest lease changes since its process started.
 type history struct {
+	*Replica
+	// cause explains the next change of lease, if this node is behind it.
+	cause string
 	// count is how many there have been. The next replaces the oldest in ring.
 	count int
 	ring  [historyLength]stats.LeaseChange
@@ -28,25 +31,28 @@ func (h *history) all() (changes []stats.LeaseChange) {
 	return changes
 }
 
+// NoteSplitOff says that the replica is of the right half of a split that has just applied.
+func (r *Replica) NoteSplitOff() { r.history.cause = causeSplit }
+
 // record notes the change that has just made the applied lease.
-func (r *Replica) record() {
+func (r *history) record() {
 	now := r.State.Lease
 	change := stats.LeaseChange{
-		At: r.Set.Loop.Now.Wall, Sequence: now.Sequence, Holder: r.Member(now.Holder.Replica).Node,
+		At: r.set.Loop.Now.Wall, Sequence: now.Sequence, Holder: r.Member(now.Holder.Replica).Node,
 		Released: now.Released, Target: r.Member(now.Target).Node,
 	}
-	if now.Holder == (lease.Holder{Replica: r.Self, Process: r.Set.Loop.Process}) {
-		change.Cause = r.Cause
+	if now.Holder == (lease.Holder{Replica: r.Self, Process: r.set.Loop.Process}) {
+		change.Cause = r.cause
 	}
-	r.history.count++
-	*r.history.before(0) = change
+	r.count++
+	*r.before(0) = change
 }
 
 // acquisitionCause says why the leader may replace the applied lease.
-func (r *Replica) acquisitionCause(old lease.Lease) string {
+func (r *history) acquisitionCause(old lease.Lease) string {
 	switch {
-	case r.history.count == 0 && r.Cause == CauseSplit:
-		return CauseSplit
+	case r.count == 0 && r.cause == causeSplit:
+		return causeSplit
 	case old.Holder.Replica == 0:
 		return "the range had never had a lease"
 	case old.Released && old.Target == r.Self:
@@ -55,7 +61,7 @@ func (r *Replica) acquisitionCause(old lease.Lease) string {
 		return "the last holder released it for a replica that did not take over"
 	case old.Holder.Replica == r.Self:
 		return "this node restarted or was elected again"
-	case r.Yielded:
+	case r.takeover.yielded:
 		return "the last holder answered that it had given up"
 	default:
 		return "a majority had stopped vouching for the last holder"

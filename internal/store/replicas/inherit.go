@@ -20,7 +20,7 @@ type inheritance struct {
 
 // inherit reports false unless the unapplied entries are all plain writes, renewals and releases. Any other
 // could change the holder that the voters were asked about, the voters themselves, or the keys.
-func (r *Replica) inherit() (in inheritance, plain bool) {
+func (r *Leadership) inherit() (in inheritance, plain bool) {
 	in.state, plain = r.State, !r.State.Format1
 	term := r.Group.Standing().Term
 	r.Group.Unapplied(func(e consensus.Entry) bool {

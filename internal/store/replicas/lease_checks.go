@@ -14,7 +14,7 @@ type leaseChecks struct {
 // ConfirmLease finds out whether no other node had taken the lease over when it was called. It commits an entry, and so
 // rests on no clock. Any goroutine may call it. It calls done once, from any goroutine, and done must not block.
 func (r *Replica) ConfirmLease(done func(held bool)) {
-	r.Set.Loop.Post(func() {
+	r.set.Loop.Post(func() {
 		r.leaseChecks.waiting = append(r.leaseChecks.waiting, done)
 		r.checkLease()
 	}, func() { done(false) })
@@ -32,12 +32,12 @@ func (r *Replica) checkLease() {
 			done(err == nil)
 		}
 		if c.committing = false; len(c.waiting) > 0 {
-			r.Set.Loop.Post(r.checkLease, nil) // The replica may be in the middle of applying entries.
+			r.set.Loop.Post(r.checkLease, nil) // The replica may be in the middle of applying entries.
 		}
 	}
 	if r.Closed || !r.Serving() {
 		finish(ErrNotHolder)
 		return
 	}
-	r.Propose(&replica.Command{Kind: replica.Renew}, consensus.Soon, Proposal{Done: finish})
+	r.leadership.Propose(&replica.Command{Kind: replica.Renew}, consensus.Soon, Proposal{Done: finish})
 }

@@ -4,15 +4,11 @@ package replicas
 //
 // The replica's state is ahead of the engine. A read that saw the keys as no longer lost
 // before the engine had them would find them absent, so reads wait for the engine.
-func (r *Replica) lossChanged() {
-	t := r.LeaderState
-	if t == nil {
-		return
-	}
-	t.data = r.Cursor.Ticket
+func (r *Leadership) lossChanged() {
+	r.data = r.Cursor.Ticket
 	r.PublishGrant()
-	r.Set.applier.After(t.data, func() {
-		if r.LeaderState == t {
+	r.set.applier.After(r.data, func() {
+		if r.leadership == r {
 			r.PublishGrant()
 		}
 	})

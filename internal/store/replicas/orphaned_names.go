@@ -19,18 +19,17 @@ type ack struct {
 }
 
 // countForNames follows a supply.
-func (r *Replica) countForNames(m *consensus.Message) {
-	f := &r.fetching
-	if len(r.loggedNames()) == 0 {
-		f.acks = nil
+func (r *fetching) countForNames(m *consensus.Message) {
+	if len(r.proving.loggedNames()) == 0 {
+		r.acks = nil
 		return
 	}
-	if f.acks == nil {
-		f.acks = map[ranges.ReplicaID]ack{}
+	if r.acks == nil {
+		r.acks = map[ranges.ReplicaID]ack{}
 	}
-	acks, own := f.acks, ack{r.Group.Acknowledged(), r.Claim()}
+	acks, own := r.acks, ack{r.Group.Acknowledged(), r.Claim()}
 	acks[m.From] = ack{m.Acknowledged(), m.Claim}
-	r.Set.Loop.Host.WhenSynced(func() {
+	r.set.Loop.Host.WhenSynced(func() {
 		if acks[r.Self] = own; !r.Closed {
 			r.commitNames(acks)
 		}
@@ -38,7 +37,7 @@ func (r *Replica) countForNames(m *consensus.Message) {
 }
 
 // commitNames commits the last entry with names that a quorum has acknowledged.
-func (r *Replica) commitNames(acks map[ranges.ReplicaID]ack) {
+func (r *fetching) commitNames(acks map[ranges.ReplicaID]ack) {
 	var committed replica.Position
 	state := r.State
 	r.Group.Unapplied(func(e consensus.Entry) bool {
@@ -56,8 +55,8 @@ func (r *Replica) commitNames(acks map[ranges.ReplicaID]ack) {
 }
 
 // quorumHas reports whether a quorum has acknowledged an entry which its leader saved before it sent it.
-func (r *Replica) quorumHas(at replica.Position, leader ranges.ReplicaID, acks map[ranges.ReplicaID]ack) bool {
-	pending := r.loggedNames()
+func (r *fetching) quorumHas(at replica.Position, leader ranges.ReplicaID, acks map[ranges.ReplicaID]ack) bool {
+	pending := r.proving.loggedNames()
 	return proof.Quorum(r.State.Desc, func(member ranges.Replica) proof.Weight {
 		switch a := acks[member.ID]; {
 		case member.ID == leader && slices.ContainsFunc(pending, func(n proof.Name) bool { return n.Replica == leader }):

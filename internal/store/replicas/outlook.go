@@ -45,11 +45,11 @@ func (r *Replica) Outlook() Outlook {
 // whose log its range will never use again.
 func (r *Replica) ApplyLog() bool {
 	through := r.Outlook().State.Applied
-	if r.LeaderState != nil && r.State.Applied != through {
+	if r.leadership != nil && r.State.Applied != through {
 		r.Resign()
 	}
 	r.Group.CommitThrough(through)
-	r.Set.Loop.Host.Process()
+	r.set.Loop.Host.Process()
 	return !r.Closed && r.State.Applied.Index >= through.Index
 }
 

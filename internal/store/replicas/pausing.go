@@ -11,17 +11,17 @@ import (
 // pauses reports whether a holder sends no entries to the follower at the other end of link, because that
 // node cannot keep up and the range has a quorum without it. Its CPU is then left for its own clients,
 // and for the ranges that need it. It is caught up later, at its own pace, like a node that was away.
-func (r *Replica) pauses(link *peer.Link) bool {
-	return link.Latest.Strain >= health.Strained && r.Holding() && r.hasQuorumWithin(health.Busy)
+func (r *Followers) pauses(link *peer.Link) bool {
+	return link.Latest.Strain >= health.Strained && r.hasQuorumWithin(health.Busy)
 }
 
 // hasQuorumWithin reports whether a leader can do without the followers that are quiet, lack entries, or
 // report more than the given strain. The leader of a system range never does without any.
-func (r *Replica) hasQuorumWithin(strain health.Strain) bool {
-	s, f := r.Set, &r.LeaderState.Followers
+func (r *Followers) hasQuorumWithin(strain health.Strain) bool {
+	s := r.set
 	return !r.State.Desc.System() && r.Doubts().Quorum(r.State.Desc, func(member ranges.Replica) bool {
 		l := s.Peers.Link(member.Node)
 		return (l == nil || l.Latest.Strain <= strain) && s.Peers.QuietOf(member.Node) < peer.RedirectQuiet &&
-			!f.lacks(member.ID) && !slices.Contains(f.Behind, member.ID) && !r.Group.Skipped(member.ID)
+			!r.lacks(member.ID) && !slices.Contains(r.Behind, member.ID) && !r.Group.Skipped(member.ID)
 	})
 }

@@ -16,9 +16,9 @@ func (r *Replica) prefetchSteady(depth prefetch.Depth) {
 		prefetch.Between(r, &r.Group)
 		return
 	case 1:
-		if r.LeaderState != nil {
+		if r.leadership != nil {
 			prefetch.Between(&r.proving, &r.Upkeep)
-			prefetch.Value(r.LeaderState)
+			prefetch.Value(r.leadership)
 			prefetch.Value(r.Shared.Grant.Load())
 			prefetch.End(r.proposals)
 		}
@@ -30,7 +30,7 @@ func (r *Replica) prefetchSteady(depth prefetch.Depth) {
 // prefetch also fetches what an election, a change of lease or a look by the keeper touches.
 func (r *Replica) prefetch(depth prefetch.Depth) {
 	r.prefetchSteady(depth)
-	if depth > 0 && r.LeaderState != nil {
+	if depth > 0 && r.leadership != nil {
 		r.Shared.Prefetch(depth - 1)
 	}
 	switch depth {
@@ -66,7 +66,7 @@ func (s *Set) PrefetchReceivers(messages []consensus.Message) {
 			r.prefetch(depth)
 			return
 		}
-		if r.prefetchSteady(depth); depth == 1 && r.stance() == rows.Unsettled {
+		if r.prefetchSteady(depth); depth == 1 && r.keeping.stance() == rows.Unsettled {
 			prefetch.Between(&r.proving, &r.history.ring)
 		}
 	})

@@ -47,12 +47,12 @@ func (r *Replica) NoteCopied(through clock.Timestamp) {
 func (r *Replica) publishProgress(applied *replica.Command) {
 	st, p := &r.State, &r.progress
 	r.Shared.Time.Store(int64(st.Time))
-	r.Set.server.Timestamps.Observe(st.Time, r.Set.Loop.Now.Mono)
+	r.set.server.Timestamps.Observe(st.Time, r.set.Loop.Now.Mono)
 
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if applied != nil && st.LastWrite != p.LastWrite && r.feedsNeed(applied) {
-		r.Set.Loop.History.Append(&changelog.Record{
+		r.set.Loop.History.Append(&changelog.Record{
 			Span: st.Desc.Span, Generation: st.Desc.Generation, Epoch: st.Desc.RecoveryEpoch(),
 			Previous: p.LastWrite, Time: st.LastWrite, Closed: st.Closed, Revision: st.Revision,
 			ChangesLoss: applied.Loss != nil, Effects: state.Effects(applied.Data).WithoutRequestID(),

@@ -55,7 +55,7 @@ func (p *Proposal) finish(r *Replica, err error) {
 }
 
 // append adds c to the range's log.
-func (r *Replica) append(c *replica.Command, priority consensus.Priority) replica.Position {
+func (r *Leadership) append(c *replica.Command, priority consensus.Priority) replica.Position {
 	return r.Group.Propose(r.Encode(c), priority)
 }
 
@@ -64,13 +64,13 @@ func (r *Replica) append(c *replica.Command, priority consensus.Priority) replic
 // have been asked first. That may be another node's, so this goes by the floor, which every
 // member has raised before any gate opens.
 func (r *Replica) Encode(c *replica.Command) []byte {
-	if floor := r.Set.Loop.Version.Stage().Floor; floor < c.Least() {
+	if floor := r.set.Loop.Version.Stage().Floor; floor < c.Least() {
 		panic(fmt.Sprintf("range %d: a command of kind %d needs cluster version %d, and the node still speaks %d", r.State.Desc.ID, c.Kind, c.Least(), floor))
 	}
 	if len(c.Data) > 0 {
 		return c.Encode()
 	}
-	s := r.Set
+	s := r.set
 	if cap(s.commandRoom) < smallCommand {
 		s.commandRoom = make([]byte, 0, 32*smallCommand)
 	}
@@ -79,16 +79,16 @@ func (r *Replica) Encode(c *replica.Command) []byte {
 	return slices.Clip(data)
 }
 
-func (r *Replica) addProposal(p Proposal) {
-	p.at, p.epoch = r.Set.Loop.Now, r.Set.Peers.Epoch
-	r.LeaderState.proposedIn = p.epoch
+func (r *Leadership) addProposal(p Proposal) {
+	p.at, p.epoch = r.set.Loop.Now, r.set.Peers.Epoch
+	r.proposedIn = p.epoch
 	if cap(r.proposals) == 0 {
 		r.proposals = r.oneProposal[:0]
 	}
 	if r.proposals = append(r.proposals, p); cap(r.proposals) > 1 {
 		r.oneProposal = [1]Proposal{}
 	}
-	r.WatchFollowers()
+	r.Followers.WatchFollowers()
 }
 
 func (r *Replica) popProposal() Proposal {
@@ -96,7 +96,7 @@ func (r *Replica) popProposal() Proposal {
 	r.proposals[0] = Proposal{}
 	r.proposals = r.proposals[1:]
 	if p.write != nil {
-		r.Set.server.Counts.ProposedBytes.Add(-p.write.Size())
+		r.set.server.Counts.ProposedBytes.Add(-p.write.Size())
 	}
 	return p
 }
@@ -124,7 +124,7 @@ func (r *Replica) releaseWaiters() {
 	for i := range r.proposals {
 		r.proposals[i].finish(r, ErrOutcomeUnknown)
 	}
-	r.finishTransfer(ErrOutcomeUnknown)
+	r.handover.finishTransfer(ErrOutcomeUnknown)
 }
 
 // abandonProposals forgets the proposals of a replica that does not lead.

@@ -12,6 +12,7 @@ import (
 
 // proving is one replica's part in package proof's rules, beyond the roll in its state.
 type proving struct {
+	*Replica
 	// pending has the names in a leader's log that it has not applied, in order. A replica that
 	// knows no leader has them as of its last campaign, and any other has none.
 	pending []proof.Name
@@ -31,65 +32,65 @@ type proving struct {
 const fruitlessCampaigns = 4
 
 // noteReply follows an answer to a pre-vote.
-func (r *Replica) noteReply(from ranges.ReplicaID) {
-	if r.Keeping.Campaigns > 1 && !slices.Contains(r.proving.replied, from) {
-		r.proving.replied = append(r.proving.replied, from)
+func (r *proving) noteReply(from ranges.ReplicaID) {
+	if r.election.campaigns > 1 && !slices.Contains(r.replied, from) {
+		r.replied = append(r.replied, from)
 	}
 }
 
 // VoterFilled follows the landing of a snapshot that a candidate sent for the sake of a vote. The candidate
 // campaigns again at once. That only repeats a campaign which the voter could not answer, so it does not
 // lengthen the backoff, and the voter no longer counts as ignoring the candidate.
-func (r *Replica) VoterFilled(voter ranges.ReplicaID) {
-	r.noteReply(voter)
+func (r *Election) VoterFilled(voter ranges.ReplicaID) {
+	r.proving.noteReply(voter)
 	r.campaignAgain()
 }
 
 // campaignAgain follows the removal of what made the last campaign fail.
-func (r *Replica) campaignAgain() {
-	if r.Keeping.Campaigns > 1 {
-		r.Keeping.Campaigns--
+func (r *Election) campaignAgain() {
+	if r.campaigns > 1 {
+		r.campaigns--
 	}
-	r.Keeping.BackoffUntil = 0
+	r.backoffUntil = 0
 	r.Poke()
 }
 
 // mayVote reports whether a member's vote can be expected, and would be of use. A straggler's would elect a leader to no purpose.
-func (r *Replica) mayVote(member ranges.Replica) bool {
+func (r *proving) mayVote(member ranges.Replica) bool {
 	return r.answers(member) && !slices.Contains(r.stragglers(), member.ID)
 }
 
 // answers reports whether a member can be expected to take part in an election. A node that is heard
 // may have no replica to vote with, and no room for one. A copy takes no part until its peers have found it current.
-func (r *Replica) answers(member ranges.Replica) bool {
-	if l := r.Set.Peers.Link(member.Node); l != nil && l.Latest.Flags&health.Unproved != 0 {
+func (r *proving) answers(member ranges.Replica) bool {
+	if l := r.set.Peers.Link(member.Node); l != nil && l.Latest.Flags&health.Unproved != 0 {
 		return false
 	}
-	ignoresUs := r.Keeping.Campaigns >= fruitlessCampaigns && member.ID != r.Self && !r.Group.Gone(member.ID) && !slices.Contains(r.proving.replied, member.ID)
-	return r.Set.Peers.Hears(member) && !ignoresUs
+	ignoresUs := r.election.campaigns >= fruitlessCampaigns && member.ID != r.Self && !r.Group.Gone(member.ID) && !slices.Contains(r.replied, member.ID)
+	return r.set.Peers.Hears(member) && !ignoresUs
 }
 
 // Claim implements consensus.Owner.
-func (r *Replica) Claim() proof.Claim { return r.Set.Peers.Claims.Own }
+func (r *Replica) Claim() proof.Claim { return r.set.Peers.Claims.Own }
 
 // Weigh implements consensus.Owner.
 func (r *Replica) Weigh(id ranges.ReplicaID, claim proof.Claim) proof.Weight {
 	pending := r.proving.pending
-	if r.LeaderState == nil {
-		pending = r.loggedNames()
+	if r.leadership == nil {
+		pending = r.proving.loggedNames()
 	}
-	claim.Trusted = claim.Trusted || claim.Confirmed && r.overriding()
+	claim.Trusted = claim.Trusted || claim.Confirmed && r.proving.overriding()
 	return r.State.Roll.Weigh(id, claim, pending)
 }
 
 // overriding includes the term before overrideTerm, in which the replica asks for pre-votes.
-func (r *Replica) overriding() bool {
-	term, override := r.Group.Standing().Term, r.proving.overrideTerm
-	return term == override || term+1 == override && r.LeaderState == nil
+func (r *proving) overriding() bool {
+	term, override := r.Group.Standing().Term, r.overrideTerm
+	return term == override || term+1 == override && r.leadership == nil
 }
 
 // loggedNames returns those in the entries that have not been applied.
-func (r *Replica) loggedNames() (names []proof.Name) {
+func (r *proving) loggedNames() (names []proof.Name) {
 	r.Group.Unapplied(func(e consensus.Entry) bool {
 		if replica.KindOf(e.Data) == replica.Prove {
 			c, _ := replica.DecodeCommand(e.Data) // Apply panics on an entry that cannot be decoded.
@@ -103,14 +104,14 @@ func (r *Replica) loggedNames() (names []proof.Name) {
 // Doubts returns the voters that a leader does not count as proved. For a follower it only
 // forecasts an election, in which a confirmed disk would count if it had to.
 func (r *Replica) Doubts() proof.Doubts {
-	return r.doubtsIf(r.LeaderState == nil || r.overriding())
+	return r.proving.doubtsIf(r.leadership == nil || r.proving.overriding())
 }
 
-func (r *Replica) doubtsIf(confirmsCount bool) (doubts proof.Doubts) {
+func (r *proving) doubtsIf(confirmsCount bool) (doubts proof.Doubts) {
 	for _, member := range r.State.Desc.Replicas {
-		claim := r.Set.Peers.ClaimOf(member.Node)
+		claim := r.set.Peers.ClaimOf(member.Node)
 		claim.Trusted = claim.Confirmed && confirmsCount || r.Group.Gone(member.ID)
-		if w := r.State.Roll.Weigh(member.ID, claim, r.proving.pending); w != proof.Proved && member.Votes() {
+		if w := r.State.Roll.Weigh(member.ID, claim, r.pending); w != proof.Proved && member.Votes() {
 			doubts = append(doubts, proof.Doubt{Replica: member.ID, Weight: w})
 		}
 	}
@@ -118,8 +119,8 @@ func (r *Replica) doubtsIf(confirmsCount bool) (doubts proof.Doubts) {
 }
 
 // proved reports whether a member counts by itself, with no operator's word.
-func (r *Replica) proved(member ranges.Replica) bool {
-	return r.State.Roll.Weigh(member.ID, r.Set.Peers.ClaimOf(member.Node), r.proving.pending) == proof.Proved
+func (r *proving) proved(member ranges.Replica) bool {
+	return r.State.Roll.Weigh(member.ID, r.set.Peers.ClaimOf(member.Node), r.pending) == proof.Proved
 }
 
 // ProvedCurrent reports whether this replica is known to remember all that it has acknowledged.
@@ -129,46 +130,45 @@ func (r *Replica) ProvedCurrent() bool {
 
 // enrolled reports whether a member is proved and waits for no name. Only then may the range
 // come to depend on it.
-func (r *Replica) enrolled(member ranges.Replica) bool {
-	return r.proved(member) && !r.State.Roll.Lacks(member, r.Set.Peers.ClaimOf(member.Node).Incarnation, nil)
+func (r *proving) enrolled(member ranges.Replica) bool {
+	return r.proved(member) && !r.State.Roll.Lacks(member, r.set.Peers.ClaimOf(member.Node).Incarnation, nil)
 }
 
 // considerOverride runs before each campaign. An operator's word counts only as a last resort,
 // since the range must then start a new recovery epoch.
-func (r *Replica) considerOverride() {
-	r.proving.pending, r.proving.overrideTerm = r.loggedNames(), 0
+func (r *proving) considerOverride() {
+	r.pending, r.overrideTerm = r.loggedNames(), 0
 	needsWord := func(votes func(ranges.Replica) bool) bool {
 		return !r.doubtsIf(false).Quorum(r.State.Desc, votes) && r.Doubts().Quorum(r.State.Desc, votes)
 	}
 	// A straggler may have recovered, which only a new leader can find out.
 	if len(r.doubtsIf(false)) > 0 && (needsWord(r.mayVote) || needsWord(r.answers)) {
-		r.proving.overrideTerm = r.Group.Standing().Term + 1
+		r.overrideTerm = r.Group.Standing().Term + 1
 	}
 }
 
 // restartProving follows a change of term or leader.
-func (r *Replica) restartProving() {
+func (r *proving) restartProving() {
 	switch {
 	case r.Group.Leading():
-		r.proving = proving{pending: r.loggedNames(), overrideTerm: r.proving.overrideTerm}
-		r.proving.inheritedEpoch, r.proving.beforeOverride = r.pendingOverride()
+		*r = proving{Replica: r.Replica, pending: r.loggedNames(), overrideTerm: r.overrideTerm}
+		r.inheritedEpoch, r.beforeOverride = r.pendingOverride()
 		if r.overriding() {
-			r.fenceOverride()
+			r.leadership.fenceOverride()
 		}
 	case r.Group.Standing().Leader != 0:
-		r.proving = proving{}
+		*r = proving{Replica: r.Replica}
 	}
 }
 
 // fenceOverride starts a recovery epoch, in case the operator was wrong and a silent voter has later writes.
 // The confirmed voters are named only after that, so no successor can count them without the epoch.
-func (r *Replica) fenceOverride() {
-	r.Set.Loop.Counters.Overrides++
+func (r *Leadership) fenceOverride() {
+	r.set.Loop.Counters.Overrides++
 	r.proving.awaitsEpoch = true
-	t := r.LeaderState
 	// After an error the leader never acquires, and is soon replaced.
 	r.ProposeEpoch(false, func(err error) {
-		if err == nil && r.LeaderState == t {
+		if err == nil && r.leadership == r {
 			r.proving.awaitsEpoch = false
 			r.Poke()
 		}
@@ -177,11 +177,11 @@ func (r *Replica) fenceOverride() {
 
 // missingNames returns those that a leader should log. It leaves out a node that is silent, whose claim
 // may be out of date, and a copy that takes no part yet, whose original may still be running.
-func (r *Replica) missingNames() (names []proof.Name) {
-	s := r.Set
+func (r *proving) missingNames() (names []proof.Name) {
+	s := r.set
 	for _, member := range r.State.Desc.Replicas {
 		i := s.Peers.ClaimOf(member.Node).Incarnation
-		if !r.State.Roll.Lacks(member, i, r.proving.pending) {
+		if !r.State.Roll.Lacks(member, i, r.pending) {
 			continue
 		}
 		if l := s.Peers.Link(member.Node); l == nil || l.Condition() != health.Silent && l.Latest.Flags&health.Unproved == 0 {
@@ -192,14 +192,14 @@ func (r *Replica) missingNames() (names []proof.Name) {
 }
 
 // lacksNames reports whether missingNames would return any, if every member's node were heard.
-func (r *Replica) lacksNames() bool {
+func (r *proving) lacksNames() bool {
 	return slices.ContainsFunc(r.State.Desc.Replicas, func(member ranges.Replica) bool {
-		return r.State.Roll.Lacks(member, r.Set.Peers.ClaimOf(member.Node).Incarnation, r.proving.pending)
+		return r.State.Roll.Lacks(member, r.set.Peers.ClaimOf(member.Node).Incarnation, r.pending)
 	})
 }
 
 // proposeNames logs c, which renews the lease or does nothing, with the given names.
-func (r *Replica) proposeNames(c *replica.Command, names []proof.Name, priority consensus.Priority) {
+func (r *Leadership) proposeNames(c *replica.Command, names []proof.Name, priority consensus.Priority) {
 	c.Kind, c.Names, c.SavedFirst = replica.Prove, names, true
 	r.Propose(c, priority, Proposal{})
 	r.Group.SaveLastFirst()
@@ -210,10 +210,10 @@ func (r *Replica) proposeNames(c *replica.Command, names []proof.Name, priority 
 }
 
 // applyNames follows an entry that has changed the roll.
-func (r *Replica) applyNames(e *consensus.Entry, names []proof.Name) {
-	r.proving.pending = r.proving.pending[min(len(names), len(r.proving.pending)):]
-	if e.Term == r.proving.overrideTerm {
-		r.proving.overrideTerm = 0
+func (r *proving) applyNames(e *consensus.Entry, names []proof.Name) {
+	r.pending = r.pending[min(len(names), len(r.pending)):]
+	if e.Term == r.overrideTerm {
+		r.overrideTerm = 0
 	}
 	// A process that restarts applies only what it knows to be committed.
 	r.Group.SaveCommit()
@@ -221,7 +221,7 @@ func (r *Replica) applyNames(e *consensus.Entry, names []proof.Name) {
 }
 
 // reweigh follows a change in the roll, or in a member's claim.
-func (r *Replica) reweigh() {
+func (r *proving) reweigh() {
 	r.Group.Reweigh()
 	r.recount()
 	r.Poke()

@@ -41,24 +41,24 @@ func (q *quorum) priority(follower ranges.ReplicaID, trip time.Duration) consens
 	}
 }
 
-func (r *Replica) chooseQuorum() {
+func (r *Followers) chooseQuorum() {
 	type voter struct {
 		id     ranges.ReplicaID
 		trip   time.Duration
 		shared int
 	}
-	f, desc := &r.LeaderState.Followers, r.State.Desc
+	desc := r.State.Desc
 	near := make([]voter, 0, 8)
 	for _, member := range desc.Replicas {
-		if member.ID != r.Self && member.Votes() && !slices.Contains(f.Behind, member.ID) {
-			l := r.Set.Peers.Link(member.Node)
+		if member.ID != r.Self && member.Votes() && !slices.Contains(r.Behind, member.ID) {
+			l := r.set.Peers.Link(member.Node)
 			near = append(near, voter{member.ID, l.Trip(), l.Shared})
 			for i := len(near) - 1; i > 0 && near[i].trip < near[i-1].trip; i-- {
 				near[i], near[i-1] = near[i-1], near[i]
 			}
 		}
 	}
-	f.quorum = quorum{members: f.quorum.members[:0], staleAt: r.Set.Loop.Now.Mono.Add(peer.FollowerCheck)}
+	r.quorum = quorum{members: r.quorum.members[:0], staleAt: r.set.Loop.Now.Mono.Add(peer.FollowerCheck)}
 	needed := len(desc.Replicas) / 2
 	if needed == 0 || needed > len(near) {
 		return
@@ -69,6 +69,6 @@ func (r *Replica) chooseQuorum() {
 		near[last] = near[needed]
 	}
 	for _, v := range near[:needed] {
-		f.quorum.members, f.quorum.trip = append(f.quorum.members, v.id), v.trip
+		r.quorum.members, r.quorum.trip = append(r.quorum.members, v.id), v.trip
 	}
 }

@@ -26,8 +26,8 @@ const moveRecheck = time.Second
 type refused [queueCount][]*Replica
 
 func (all *refused) add(q queue, r *Replica) {
-	if !r.Keeping.queued[q] {
-		r.Keeping.queued[q], all[q] = true, append(all[q], r)
+	if !r.keeping.queued[q] {
+		r.keeping.queued[q], all[q] = true, append(all[q], r)
 	}
 }
 
@@ -35,7 +35,7 @@ func (all *refused) add(q queue, r *Replica) {
 func (all *refused) release(q queue, limit int) int {
 	released := all[q][:min(limit, len(all[q]))]
 	for _, r := range released {
-		r.Keeping.queued[q] = false
+		r.keeping.queued[q] = false
 		r.Poke()
 	}
 	clear(released)
@@ -44,26 +44,26 @@ func (all *refused) release(q queue, limit int) int {
 }
 
 // postpone queues a decision that the budget did not allow. It returns when to look again if no release comes first.
-func (r *Replica) postpone(d keeper.Decision, awaited bool) clock.Mono {
-	s := r.Set
+func (r *keeping) postpone(d keeper.Decision, awaited bool) clock.Mono {
+	s := r.set
 	switch d.Action {
 	case keeper.Campaign:
 		q := otherCampaigns
 		if awaited && d.Rank == 0 {
 			q = awaitedCampaigns
 		}
-		s.refused.add(q, r)
+		s.refused.add(q, r.Replica)
 		return clock.Never
 	default:
 		q := otherMoves
 		if d.Reason == keeper.Balancing {
 			q = balancingMoves
 		}
-		s.refused.add(q, r)
-		return max(min(r.LeaderState.renewAt, s.Loop.Pulse.Next.Add(moveRecheck)), s.Loop.Pulse.Next)
+		s.refused.add(q, r.Replica)
+		return max(min(r.leadership.renewAt, s.Loop.Pulse.Next.Add(moveRecheck)), s.Loop.Pulse.Next)
 	}
 }
 
-func (k *Keeping) awaitsCampaign() bool {
-	return k.queued[awaitedCampaigns] || k.queued[otherCampaigns]
+func (r *keeping) awaitsCampaign() bool {
+	return r.queued[awaitedCampaigns] || r.queued[otherCampaigns]
 }

@@ -64,19 +64,19 @@ func (s *Set) Report(id ranges.ID, done func(stats.Report, bool)) {
 
 // Report describes the replica.
 func (r *Replica) Report() stats.Report {
-	s, desc := r.Set, r.State.Desc
+	s, desc := r.set, r.State.Desc
 	report := stats.Report{
-		Desc: desc, Lease: r.State.Lease, Leader: r.Leader().Node, LeaderFor: s.Loop.Now.Mono.Sub(r.Since),
+		Desc: desc, Lease: r.State.Lease, Leader: r.Leader().Node, LeaderFor: s.Loop.Now.Mono.Sub(r.election.since),
 		Term: r.Group.Standing().Term, Applied: r.State.Applied.Index,
 		Serving: r.Serving(), Preferred: s.preferred(desc),
-		Reason: r.Keeping.Reason, Load: r.load(), Size: r.State.Size, Unmeasured: r.State.Unmeasured, Damaged: r.Damaged(),
-		Unproved: !r.proved(r.Member(r.Self)),
+		Reason: r.keeping.reason, Load: r.keeping.load(), Size: r.State.Size, Unmeasured: r.State.Unmeasured, Damaged: r.Damaged(),
+		Unproved: !r.proving.proved(r.Member(r.Self)),
 		Lost:     r.State.Lost,
 	}
 	if r.State.Lease.Held() {
 		report.Holder = r.Member(r.State.Lease.Holder.Replica).Node
 	}
-	if r.LeaderState == nil {
+	if r.leadership == nil {
 		return report
 	}
 	report.Followers = make([]stats.FollowerReport, 0, len(desc.Replicas)-1)
@@ -84,7 +84,7 @@ func (r *Replica) Report() stats.Report {
 		member := r.Member(f.Replica)
 		report.Followers = append(report.Followers, stats.FollowerReport{
 			Replica: member, Lag: r.Group.Last() - f.Match,
-			Healthy: s.Peers.ConditionOf(member.Node) != health.Silent, CaughtUp: r.CaughtUp(f),
+			Healthy: s.Peers.ConditionOf(member.Node) != health.Silent, CaughtUp: r.leadership.Followers.CaughtUp(f),
 			NeedsSnapshot: f.NeedsSnapshot || r.Upkeep.SnapshotWanted(f.Replica),
 			Refused:       r.Group.Refused(f.Replica),
 		})

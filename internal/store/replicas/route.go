@@ -31,28 +31,28 @@ func (s *Set) Route(q serve.Request) {
 	// trip. From a leader that is cut off, that would only make its outcome unknown. A range
 	// takes writes with no grant from then until the engine has the writes that it inherited.
 	if p := r.Shared.Pipeline.Load(); p != nil && q.Shape.Writes && q.Shape.In(p.Desc.Span) &&
-		(serving || g == nil && r.supportedThrough(s.Peers.Epoch)) {
-		r.write(p, q)
+		(serving || g == nil && r.leadership.supportedThrough(s.Peers.Epoch)) {
+		r.leadership.write(p, q)
 		return
 	}
 
 	// The leader is the holder or soon will be, so a request waits best there.
-	if leader, ok := r.holderElsewhere(); ok {
+	if leader, ok := r.parking.holderElsewhere(); ok {
 		resp := serve.Refusal(api.Code_CODE_NOT_HOLDER, e.Desc, fmt.Sprintf("range %d is served by node %d: retry there", e.Desc.ID, leader.Node))
 		resp.Error.Holder = uint32(leader.Node)
 		q.Done(resp)
 		return
 	}
-	r.park(q)
+	r.parking.park(q)
 }
 
 // holderElsewhere returns the other replica at which a request waits best: the leader if it is
 // heard, or else the one that is expected to lead next.
-func (r *Replica) holderElsewhere() (ranges.Replica, bool) {
+func (r *parking) holderElsewhere() (ranges.Replica, bool) {
 	if leader, ok := r.LeaderElsewhere(); ok {
 		return leader, true
 	}
-	next := r.Member(r.Keeping.firstInLine)
+	next := r.Member(r.election.firstInLine)
 	return next, r.hearsOther(next)
 }
 
@@ -63,5 +63,5 @@ func (r *Replica) LeaderElsewhere() (ranges.Replica, bool) {
 }
 
 func (r *Replica) hearsOther(member ranges.Replica) bool {
-	return member.ID != 0 && member.ID != r.Self && r.Set.Peers.QuietOf(member.Node) < peer.RedirectQuiet
+	return member.ID != 0 && member.ID != r.Self && r.set.Peers.QuietOf(member.Node) < peer.RedirectQuiet
 }

@@ -8,12 +8,12 @@ import (
 
 // pace returns how long a sync takes on the quickest quorum of the range's voters that is heard.
 // It is zero unless every such quorum has a slow disk. After a power cut, one slow disk is enough for that.
-func (r *Replica) pace() time.Duration {
-	s, desc := r.Set, r.State.Desc
+func (r *keeping) pace() time.Duration {
+	s, desc := r.set, r.State.Desc
 	if !s.Peers.Self.SlowDisks {
 		return 0
 	}
-	doubts := r.doubtsIf(false)
+	doubts := r.proving.doubtsIf(false)
 	if !doubts.Quorum(desc, s.Peers.Hears) {
 		doubts = r.Doubts() // The range can go on only with the disks that an operator has confirmed.
 	}

@@ -15,45 +15,45 @@ import (
 // A review of one replica is the keeper's last resort. Each leaves the replica in a stance, in which the
 // usual next decisions need none. Poke ends any stance, and audit.go compares them all with keeper.Decide.
 
-func (r *Replica) stance() rows.Stance { return r.Set.rows.Stance(r.Keeping.row) }
+func (r *keeping) stance() rows.Stance { return r.set.rows.Stance(r.row) }
 
 // Poke has the keeper review the replica in this turn, or as soon as those before it allow.
-func (r *Replica) Poke() { r.Set.rows.Hasten(r.Keeping.row, rows.Unsettled, r.Set.Loop.Now.Mono) }
+func (r *Replica) Poke() { r.set.rows.Hasten(r.keeping.row, rows.Unsettled, r.set.Loop.Now.Mono) }
 
 // remind is Poke for a leader, after a change that is in its node or its peers and not in its range.
-func (r *Replica) remind() { r.Set.rows.Hasten(r.Keeping.row, r.stance(), r.Set.Loop.Now.Mono) }
+func (r *keeping) remind() { r.set.rows.Hasten(r.row, r.stance(), r.set.Loop.Now.Mono) }
 
 // regroup follows a change in the range's members, or in where its lease belongs.
-func (r *Replica) regroup() {
-	r.Set.rows.Regroup(r.Keeping.row, r.State.Desc, r.Set.placement.Preferred(r.State.Desc))
+func (r *keeping) regroup() {
+	r.set.rows.Regroup(r.row, r.State.Desc, r.set.placement.Preferred(r.State.Desc))
 	r.Poke()
 }
 
 // preferred lists the regions where the lease belongs, as far as they rank the range's members.
-func (r *Replica) preferred() []string {
+func (r *keeping) preferred() []string {
 	if r.Closed {
 		return nil
 	}
-	return r.Set.rows.Cohort(r.Keeping.row).Preferred
+	return r.set.rows.Cohort(r.row).Preferred
 }
 
 // enlist follows a change in the replica's leader, or in the keeper's reason.
-func (r *Replica) enlist() {
+func (r *keeping) enlist() {
 	leader := rows.NoLeader
-	if r.LeaderState != nil || r.Keeping.Reason == keeper.Following {
+	if r.leadership != nil || r.reason == keeper.Following {
 		leader = ranges.NodeID(r.Shared.Leader.Load())
 	}
-	r.Set.rows.SetLeader(r.Keeping.row, leader)
+	r.set.rows.SetLeader(r.row, leader)
 }
 
 // stanceAfter returns the one that a review leaves the replica in.
-func (r *Replica) stanceAfter(d keeper.Decision, facts *keeper.Range) rows.Stance {
+func (r *keeping) stanceAfter(d keeper.Decision, facts *keeper.Range) rows.Stance {
 	switch user := !facts.Desc.System(); {
-	case r.Holding() && user && !facts.Damaged && len(facts.Doubts) == 0 && !r.lacksNames():
+	case r.Holding() && user && !facts.Damaged && len(facts.Doubts) == 0 && !r.proving.lacksNames():
 		return rows.Holding
 	case d.Reason == keeper.Following:
 		return r.followersStance()
-	case d.Reason == keeper.NoMajority && d.Fetch && user && r.bystander() && !r.Keeping.awaitsCampaign() && r.levelWithAllHeard():
+	case d.Reason == keeper.NoMajority && d.Fetch && user && r.bystander() && !r.awaitsCampaign() && r.fetching.levelWithAllHeard():
 		return rows.Stranded
 	default:
 		return rows.Unsettled
@@ -62,39 +62,39 @@ func (r *Replica) stanceAfter(d keeper.Decision, facts *keeper.Range) rows.Stanc
 
 // followersStance is for one whose leader is healthy. A leader that the descriptor does not list
 // yet is forgotten as soon as another stranger writes, with no event.
-func (r *Replica) followersStance() rows.Stance {
-	if _, listed := r.State.Desc.Replica(r.Group.Standing().Leader); listed && r.bystander() && !r.mayAwaitProof() {
+func (r *keeping) followersStance() rows.Stance {
+	if _, listed := r.State.Desc.Replica(r.Group.Standing().Leader); listed && r.bystander() && !r.proving.mayAwaitProof() {
 		return rows.Following
 	}
 	return rows.Unsettled
 }
 
 // decideWithCohort reports false if the replica needs a review of its own.
-func (r *Replica) decideWithCohort() (decided, bool) {
-	s, t, now := r.Set, r.LeaderState, r.Set.Loop.Now.Mono
-	if r.stance() != rows.Holding || s.Peers.Self.SlowDisks || t.extendedAt < s.Peers.Self.SteppedAt || r.needsNewStreak() {
+func (r *keeping) decideWithCohort() (decided, bool) {
+	s, t, now := r.set, r.leadership, r.set.Loop.Now.Mono
+	if r.stance() != rows.Holding || s.Peers.Self.SlowDisks || t.extendedAt < s.Peers.Self.SteppedAt || r.leadership.needsNewStreak() {
 		return decided{}, false
 	}
 	held := keeper.Held{
 		RenewAt: t.renewAt, Lapses: t.serveUntil.Mono.Add(lease.Stasis), AcquiredAt: t.acquiredAt,
-		Load: r.load(), Busy: t.ChangingRange, Detour: r.detour,
+		Load: r.load(), Busy: t.ChangingRange, Detour: r.handover.detour,
 	}
-	d, ok := s.rows.Cohort(r.Keeping.row).Verdict(s.schedule.pass, s.schedule.memo.nodes, now).For(&held, now)
+	d, ok := s.rows.Cohort(r.row).Verdict(s.schedule.pass, s.schedule.memo.nodes, now).For(&held, now)
 	if ok && s.Loop.Audit {
 		r.auditShared(d)
 	}
-	return decided{r, d, keeper.Urgency{Action: d.Action, Lapses: held.Lapses, Load: held.Load}, rows.Holding}, ok
+	return decided{r.Replica, d, keeper.Urgency{Action: d.Action, Lapses: held.Lapses, Load: held.Load}, rows.Holding}, ok
 }
 
 // followExtension puts a follower's deadline off when it has applied an extension of the lease. Its memory
 // is in the processor's cache now, and would not be for a review.
-func (r *Replica) followExtension() {
+func (r *keeping) followExtension() {
 	if r.stance() != rows.Following {
 		return
 	}
 	r.rate() // A follower's meter is read nowhere else until its leader fails.
 	until := keeper.FollowsUntil(r.State.Desc, r.promisedUntil())
-	if r.Set.rows.Postpone(r.Keeping.row, until); r.Set.Loop.Audit {
+	if r.set.rows.Postpone(r.row, until); r.set.Loop.Audit {
 		r.auditPostponed(until)
 	}
 }
@@ -106,21 +106,21 @@ type levelled struct {
 }
 
 // compareLogs is shown each message for a follower that has no healthy leader.
-func (r *Replica) compareLogs(m *consensus.Message) {
+func (r *fetching) compareLogs(m *consensus.Message) {
 	level := r.Group.Level(m)
 	voters := slices.DeleteFunc(r.levelVoters(), func(id ranges.ReplicaID) bool { return id == m.From })
 	if level {
-		r.Keeping.levelled = &levelled{r.Group.End(), r.Group.Committed(), append(voters, m.From)}
+		r.levelled = &levelled{r.Group.End(), r.Group.Committed(), append(voters, m.From)}
 		return
 	}
-	if r.Keeping.levelled != nil {
-		r.Keeping.levelled.voters = voters
+	if r.levelled != nil {
+		r.levelled.voters = voters
 	}
-	r.unstrand()
+	r.keeping.unstrand()
 }
 
-func (r *Replica) levelVoters() []ranges.ReplicaID {
-	if l := r.Keeping.levelled; l != nil && l.end == r.Group.End() && l.committed == r.Group.Committed() {
+func (r *fetching) levelVoters() []ranges.ReplicaID {
+	if l := r.levelled; l != nil && l.end == r.Group.End() && l.committed == r.Group.Committed() {
 		return l.voters
 	}
 	return nil
@@ -129,24 +129,24 @@ func (r *Replica) levelVoters() []ranges.ReplicaID {
 // levelWithAllHeard reports whether another round of fetches could change nothing. Any voter whose
 // log changes has a round of its own, which shows this replica that they are no longer level.
 // Names that are not known to be committed need the acknowledgements that supplies bring.
-func (r *Replica) levelWithAllHeard() bool {
+func (r *fetching) levelWithAllHeard() bool {
 	level := r.levelVoters()
-	return len(r.loggedNames()) == 0 && !slices.ContainsFunc(r.State.Desc.Replicas, func(member ranges.Replica) bool {
-		return member.Votes() && member.ID != r.Self && r.Set.Peers.Hears(member) && !slices.Contains(level, member.ID)
+	return len(r.proving.loggedNames()) == 0 && !slices.ContainsFunc(r.State.Desc.Replicas, func(member ranges.Replica) bool {
+		return member.Votes() && member.ID != r.Self && r.set.Peers.Hears(member) && !slices.Contains(level, member.ID)
 	})
 }
 
 // forgetLevels follows a change in a link to one of the range's members.
-func (r *Replica) forgetLevels() {
-	r.Keeping.levelled = nil
-	r.unstrand()
+func (r *fetching) forgetLevels() {
+	r.levelled = nil
+	r.keeping.unstrand()
 }
 
-func (r *Replica) unstrand() {
+func (r *keeping) unstrand() {
 	if r.stance() == rows.Stranded {
 		r.Poke()
 	}
 }
 
 // lookAgain sets the replica's deadline, and leaves its stance.
-func (r *Replica) lookAgain(at clock.Mono) { r.Set.rows.Set(r.Keeping.row, r.stance(), at) }
+func (r *keeping) lookAgain(at clock.Mono) { r.set.rows.Set(r.row, r.stance(), at) }

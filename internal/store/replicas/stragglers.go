@@ -20,8 +20,8 @@ type holdup struct {
 }
 
 // noteStragglers runs on each of a leader's checks of its followers.
-func (r *Replica) noteStragglers() {
-	if r.State.Applied.Term == r.Group.Standing().Term || r.Set.Loop.Now.Mono.Sub(r.Since) < stragglerTimeout {
+func (r *Followers) noteStragglers() {
+	if r.State.Applied.Term == r.Group.Standing().Term || r.set.Loop.Now.Mono.Sub(r.election.since) < stragglerTimeout {
 		return
 	}
 	r.holdup = holdup{applied: r.State.Applied.Index}
@@ -33,7 +33,7 @@ func (r *Replica) noteStragglers() {
 }
 
 // stragglers outlast the term of leadership in which they were found, since only a later election can count a confirmed disk.
-func (r *Replica) stragglers() []ranges.ReplicaID {
+func (r *proving) stragglers() []ranges.ReplicaID {
 	if r.holdup.applied != r.State.Applied.Index {
 		return nil
 	}

@@ -34,7 +34,7 @@ func (s *Set) prepareToReplace(leader *peer.Link) {
 		s.Loop.Failover()
 	}
 	for r := range prefetched(s.rows.LedBy(leader.Node, rows.NoLeader)) {
-		if first := r.Keeping.firstInLine; first != 0 && r.Member(first).Node == leader.Node {
+		if first := r.election.firstInLine; first != 0 && r.Member(first).Node == leader.Node {
 			r.Poke() // The next in line need not wait for a successor that has itself gone quiet.
 		}
 		if ranges.NodeID(r.Shared.Leader.Load()) != leader.Node {
@@ -42,7 +42,7 @@ func (s *Set) prepareToReplace(leader *peer.Link) {
 		}
 		r.Group.Relay(leader.LatestAt.Add(-unevenFor))
 		// A new holder serves nothing until its engine has its deferred writes.
-		if r.Keeping.succession.Load > 0 && keeper.FirstInLine(r.facts(), s.schedule.nodes) {
+		if r.keeping.succession.Load > 0 && keeper.FirstInLine(r.keeping.facts(), s.schedule.nodes) {
 			r.Cursor.ApplyDeferred()
 		}
 	}

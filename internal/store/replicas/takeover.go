@@ -13,6 +13,9 @@ import (
 // Takeover is one replica's part in replacing a holder that has not released its lease:
 // as the candidate that asks, and as the holder that is asked about.
 type Takeover struct {
+	*Replica
+	// yielded means that the lease's holder has shown that it left the lease's term.
+	yielded bool
 	// standsIn is the term that the keeper's latest campaign would stand in. A campaign
 	// that follows a release asks nothing.
 	standsIn uint64
@@ -30,32 +33,32 @@ type naming struct {
 }
 
 // Subject returns the process that holds the applied lease.
-func (r *Replica) Subject() support.Subject {
+func (r *Takeover) Subject() support.Subject {
 	holder := r.State.Lease.Holder
 	return support.Subject{Node: r.Member(holder.Replica).Node, Process: holder.Process}
 }
 
 // holderHasStopped reports whether the applied lease's holder is known to serve no more.
-func (r *Replica) holderHasStopped() bool {
-	return !r.State.Lease.Held() || r.Yielded || r.State.Lease.Holder.Replica == r.Self && r.speaksForHolder(r.Set.Loop.Process)
+func (r *Takeover) holderHasStopped() bool {
+	return !r.State.Lease.Held() || r.yielded || r.State.Lease.Holder.Replica == r.Self && r.speaksForHolder(r.set.Loop.Process)
 }
 
 // speaksForHolder reports whether a process of the holder's node can say that the holder has stopped.
 // One that is not proved may run on a copy of the disk, while the holder goes on elsewhere.
-func (r *Replica) speaksForHolder(process ranges.ProcessID) bool {
+func (r *Takeover) speaksForHolder(process ranges.ProcessID) bool {
 	holder := r.State.Lease.Holder
-	return process == holder.Process || r.proved(r.Member(holder.Replica))
+	return process == holder.Process || r.proving.proved(r.Member(holder.Replica))
 }
 
 // Question returns what a replica that has stood in the present term wants to know.
-func (r *Replica) Question() support.Question {
+func (r *Takeover) Question() support.Question {
 	return support.Question{Range: r.State.Desc.ID, Term: r.Group.Standing().Term, Asker: r.Self, About: r.Subject()}
 }
 
 // Free returns when the applied lease's holder is sure to have stopped serving. The lease's
 // expiry is no proof of that: a holder whose clocks have been stopped never sees it pass.
-func (r *Replica) Free() clock.Mono {
-	switch in := &r.Takeover.Inquiry; {
+func (r *Takeover) Free() clock.Mono {
+	switch in := &r.Inquiry; {
 	case r.holderHasStopped():
 		return 0
 	case in.Question != r.Question():
@@ -66,17 +69,17 @@ func (r *Replica) Free() clock.Mono {
 }
 
 // inquire starts to gather answers about the applied lease's holder, with this replica's own.
-func (r *Replica) inquire() {
-	if q := r.Question(); r.Takeover.Inquiry.Question != q {
-		r.Takeover.Inquiry = support.Inquiry{Question: q}
+func (r *Takeover) inquire() {
+	if q := r.Question(); r.Inquiry.Question != q {
+		r.Inquiry = support.Inquiry{Question: q}
 		r.TakeQuestion(q)
 	}
 }
 
 // askWithVote puts the question on a request for a vote, so that the answers come back with
 // the votes.
-func (r *Replica) askWithVote(m *consensus.Message) {
-	if m.Kind == consensus.Vote && m.Term == r.Takeover.standsIn && m.Term == r.Group.Standing().Term && !r.holderHasStopped() {
+func (r *Takeover) askWithVote(m *consensus.Message) {
+	if m.Kind == consensus.Vote && m.Term == r.standsIn && m.Term == r.Group.Standing().Term && !r.holderHasStopped() {
 		r.inquire()
 		m.About = r.Subject()
 	}
@@ -84,12 +87,12 @@ func (r *Replica) askWithVote(m *consensus.Message) {
 
 // askVoters has a leader ask those that have not answered. An answer may have been lost,
 // or the leader's first entry may have revealed a later lease than the one it asked about.
-func (r *Replica) askVoters() {
+func (r *Takeover) askVoters() {
 	r.inquire()
-	in := &r.Takeover.Inquiry
+	in := &r.Inquiry
 	for _, member := range r.State.Desc.Replicas {
 		// A holder's node that cannot speak for it answers as any other voter does.
-		asked := member.Node != in.About.Node || !r.proved(member)
+		asked := member.Node != in.About.Node || !r.proving.proved(member)
 		if member.Votes() && member.ID != r.Self && asked && in.Due(member.ID) == clock.Never {
 			r.Send(&consensus.Message{Range: in.Range, Kind: consensus.Question, From: r.Self, To: member.ID, Term: in.Term, Priority: consensus.Urgent, About: in.About})
 		}
@@ -97,18 +100,18 @@ func (r *Replica) askVoters() {
 }
 
 // receiveTakeover takes the part of any message that concerns a takeover.
-func (r *Replica) receiveTakeover(m *consensus.Message) {
+func (r *Takeover) receiveTakeover(m *consensus.Message) {
 	switch q := (support.Question{Range: m.Range, Term: m.Term, About: m.About}); {
 	case m.Kind == consensus.Answer:
 		q.Asker = r.Self
-		r.hearAnswer(q, m.From, r.Set.Loop.Now.Mono.Add(m.Wait))
-	case m.Kind == consensus.Doubt && r.LeaderState == nil && m.Term <= r.Group.Standing().Term:
+		r.hearAnswer(q, m.From, r.set.Loop.Now.Mono.Add(m.Wait))
+	case m.Kind == consensus.Doubt && r.leadership == nil && m.Term <= r.Group.Standing().Term:
 		// The sender is out of reach of whoever deposed this replica, and would back nobody until the lease had lapsed.
 		resigned := m.Notice(consensus.Resign)
 		resigned.Priority = consensus.Urgent
 		r.Send(&resigned)
 	case m.Kind == consensus.Doubt:
-		r.hearOfSuitor(m)
+		r.handover.hearOfSuitor(m)
 		r.doubt()
 	case m.About != support.Subject{}:
 		q.Asker = m.From
@@ -117,8 +120,8 @@ func (r *Replica) receiveTakeover(m *consensus.Message) {
 }
 
 // TakeQuestion stops supporting q's subject in this range, and says when that takes effect.
-func (r *Replica) TakeQuestion(q support.Question) {
-	s := r.Set
+func (r *Takeover) TakeQuestion(q support.Question) {
+	s := r.set
 	if q.About == (support.Subject{Node: s.Loop.Node, Process: s.Loop.Process}) {
 		return // A holder counts itself, so it answers only by leaving its term.
 	}
@@ -133,54 +136,54 @@ func (r *Replica) TakeQuestion(q support.Question) {
 
 // answer tells the asker that from the time due, q's subject counts none of this node's
 // promises. The asker times the wait from when the answer arrives, which is never too soon.
-func (r *Replica) answer(q support.Question, due clock.Mono) {
+func (r *Takeover) answer(q support.Question, due clock.Mono) {
 	if q.Asker == r.Self {
 		r.hearAnswer(q, r.Self, due)
 		return
 	}
 	r.Send(&consensus.Message{
 		Range: q.Range, Kind: consensus.Answer, From: r.Self, To: q.Asker, Term: q.Term, Priority: consensus.Urgent,
-		About: q.About, Wait: max(due.Sub(r.Set.Loop.Now.Mono), 0),
+		About: q.About, Wait: max(due.Sub(r.set.Loop.Now.Mono), 0),
 	})
 }
 
-func (r *Replica) hearAnswer(q support.Question, voter ranges.ReplicaID, due clock.Mono) {
-	if r.Takeover.Inquiry.Hear(q, voter, due) && r.LeaderState != nil && r.LeaderState.Phase <= keeper.Vacant {
+func (r *Takeover) hearAnswer(q support.Question, voter ranges.ReplicaID, due clock.Mono) {
+	if r.Inquiry.Hear(q, voter, due) && r.leadership != nil && r.leadership.Phase <= keeper.Vacant {
 		r.Poke()
 	}
 }
 
 // hearName stops the replica from counting node's promises in any term below the given one.
-func (r *Replica) hearName(node ranges.NodeID, term uint64) {
+func (r *Takeover) hearName(node ranges.NodeID, term uint64) {
 	present := r.Group.Standing().Term
-	if term <= present || slices.ContainsFunc(r.Takeover.names, func(n naming) bool { return n.node == node && n.term >= term }) {
+	if term <= present || slices.ContainsFunc(r.names, func(n naming) bool { return n.node == node && n.term >= term }) {
 		return
 	}
 	superseded := func(n naming) bool { return n.node == node || n.term <= present }
-	r.Takeover.names = append(slices.DeleteFunc(r.Takeover.names, superseded), naming{node, term})
+	r.names = append(slices.DeleteFunc(r.names, superseded), naming{node, term})
 	r.recount()
 }
 
 // namedBy reports whether node has excepted the range, in the present term, from its promises.
-func (r *Replica) namedBy(node ranges.NodeID) bool {
-	return slices.ContainsFunc(r.Takeover.names, func(n naming) bool { return n.node == node && n.term > r.Group.Standing().Term })
+func (r *Takeover) namedBy(node ranges.NodeID) bool {
+	return slices.ContainsFunc(r.names, func(n naming) bool { return n.node == node && n.term > r.Group.Standing().Term })
 }
 
 // doubtLeader follows a pre-vote that this replica refuses for its leader's sake. That leader
 // may have lost its majority, and the candidate may be unable to tell it so.
-func (r *Replica) doubtLeader(candidate ranges.ReplicaID) {
-	if r.LeaderState != nil {
+func (r *Takeover) doubtLeader(candidate ranges.ReplicaID) {
+	if r.leadership != nil {
 		r.doubt()
 	} else {
 		m := r.notice(r.Group.Standing().Leader, consensus.Doubt)
-		m.SetSuitor(r.sponsor(candidate))
+		m.SetSuitor(r.handover.sponsor(candidate))
 		r.Send(m)
 	}
 }
 
-func (r *Replica) doubt() {
-	if r.LeaderState != nil {
-		r.Takeover.doubtedAt = r.Set.Loop.Now.Mono
+func (r *Takeover) doubt() {
+	if r.leadership != nil {
+		r.doubtedAt = r.set.Loop.Now.Mono
 		r.Poke()
 	}
 }

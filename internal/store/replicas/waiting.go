@@ -27,8 +27,8 @@ func (w *waitList) refresh(replicas iter.Seq[*Replica], now clock.Mono) []stats.
 	}
 	w.ranges, w.at = nil, now
 	for r := range replicas {
-		if r.awaitsProof() {
-			w.ranges = append(w.ranges, r.describeWait())
+		if r.proving.awaitsProof() {
+			w.ranges = append(w.ranges, r.proving.describeWait())
 		}
 	}
 	w.ranges = slices.Clip(w.ranges)
@@ -36,15 +36,15 @@ func (w *waitList) refresh(replicas iter.Seq[*Replica], now clock.Mono) []stats.
 }
 
 // mayAwaitProof rules out most replicas cheaply, since the keeper looks again whenever a voter comes or goes.
-func (r *Replica) mayAwaitProof() bool {
-	return r.Keeping.Reason == keeper.AwaitingProof || r.Keeping.Campaigns >= fruitlessCampaigns || len(r.stragglers()) > 0
+func (r *proving) mayAwaitProof() bool {
+	return r.keeping.reason == keeper.AwaitingProof || r.election.campaigns >= fruitlessCampaigns || len(r.stragglers()) > 0
 }
 
-func (r *Replica) awaitsProof() bool {
+func (r *proving) awaitsProof() bool {
 	return r.mayAwaitProof() && r.State.Desc.Majority(r.mayVote) && !r.Doubts().Quorum(r.State.Desc, r.mayVote)
 }
 
-func (r *Replica) describeWait() stats.Waiting {
+func (r *proving) describeWait() stats.Waiting {
 	desc, doubts := r.State.Desc, r.Doubts()
 	w := stats.Waiting{Range: desc.ID, System: desc.System()}
 	for _, member := range desc.Replicas {
@@ -61,8 +61,8 @@ func (r *Replica) describeWait() stats.Waiting {
 
 // UnprovedVoters returns the nodes whose confirmation would end the range's wait, or nil if it does not wait.
 func (r *Replica) UnprovedVoters() (nodes []uint32) {
-	if r.awaitsProof() {
-		for _, node := range r.describeWait().Unproved {
+	if r.proving.awaitsProof() {
+		for _, node := range r.proving.describeWait().Unproved {
 			nodes = append(nodes, uint32(node))
 		}
 	}

@@ -17,18 +17,18 @@ import (
 )
 
 // write has a worker evaluate a write that came through the loop.
-func (r *Replica) write(p *serve.Pipeline, q serve.Request) {
+func (r *Leadership) write(p *serve.Pipeline, q serve.Request) {
 	refused := r.admit(&q)
 	r.Shared.Throttled.Store(refused != nil)
 	// That refusal is final, so it must not be the answer to a write that has already applied.
 	q.OnlyIfRepeat = refused == admission.DiskFull && q.Id != nil
 	switch {
 	case refused != nil && !q.OnlyIfRepeat:
-		q.Done(r.Set.Loop.Admission.Refuse(refused))
+		q.Done(r.set.Loop.Admission.Refuse(refused))
 	case q.Ticket.NeedsSlot():
 		q.Ticket.Requeue()
 	case p.Add(q):
-		r.Set.Loop.Workers.Go(loop.EvaluateLane, p.Drain)
+		r.set.Loop.Workers.Go(loop.EvaluateLane, p.Drain)
 	}
 }
 
@@ -48,34 +48,34 @@ func (s *Set) ProposeWrite(e *serve.Evaluated) {
 	if e.GetBackground() {
 		priority = consensus.Lazy
 	}
-	if !e.System() && (r.Upkeep.Slowed() || !r.majorityTakes(true)) {
+	if !e.System() && (r.Upkeep.Slowed() || !r.leadership.majorityTakes(true)) {
 		r.Shared.Throttled.Store(true)
 	}
 	r.Shared.Requests.Add(1)
 	s.Loop.Counters.Writes++
 	e.Command.Over, p.Proposed = p.Head, e.Number
-	p.Head = r.Propose(&e.Command, priority, r.timeWrite(Proposal{write: e, respond: e.Done}, e.Shape.Key))
+	p.Head = r.leadership.Propose(&e.Command, priority, r.leadership.timeWrite(Proposal{write: e, respond: e.Done}, e.Shape.Key))
 }
 
 // openPipeline starts to take writes, as soon as the engine has every write that has applied. One
 // that was evaluated any sooner would not see them, and would overwrite them.
-func (r *Replica) openPipeline() {
-	s, t := r.Set, r.LeaderState
+func (r *Leadership) openPipeline() {
+	s := r.set
 	changesData := func(p Proposal) bool { return p.write != nil }
 	switch {
-	case r.Shared.Pipeline.Load() != nil || !r.Holding() && !r.Acquiring() || t.kept != nil || t.opening:
+	case r.Shared.Pipeline.Load() != nil || !r.Holding() && !r.Acquiring() || r.kept != nil || r.opening:
 	case slices.ContainsFunc(r.proposals, changesData):
 		// They were proposed under an earlier lease, and will have applied once this one has.
 	case !s.applier.Reached(r.Cursor.Ticket):
-		t.opening = true
+		r.opening = true
 		s.applier.After(r.Cursor.Ticket, func() {
-			if t.opening = false; r.LeaderState == t {
+			if r.opening = false; r.leadership == r {
 				r.openPipeline()
 			}
 		})
 	default:
 		inherited, plain := r.inherit()
-		inherited.state.Time = max(inherited.state.Time, t.closed)
+		inherited.state.Time = max(inherited.state.Time, r.closed)
 		evaluator := s.Loop.Engine.NewEvaluator(&inherited.state)
 		if !plain || !evaluator.Inherit(inherited.effects) {
 			return // They will have applied once the acquisition has.
@@ -84,7 +84,7 @@ func (r *Replica) openPipeline() {
 		if r.State.Parts > 0 {
 			r.PublishGrant()
 		}
-		if len(r.parked) > 0 {
+		if len(r.parking.parked) > 0 {
 			r.Poke()
 		}
 	}
@@ -127,30 +127,30 @@ func (s *Set) ProposeWrites(writes []*serve.Evaluated) {
 }
 
 // majorityTakes reports whether enough followers keep up, and have room if the write grows.
-func (r *Replica) majorityTakes(grows bool) bool {
+func (r *Leadership) majorityTakes(grows bool) bool {
 	return r.State.Desc.Majority(func(member ranges.Replica) bool {
-		l := r.Set.Peers.Link(member.Node)
+		l := r.set.Peers.Link(member.Node)
 		return l == nil || l.Latest.Strain < health.Strained && l.Condition() != health.Silent && (!grows || l.Latest.Flags&health.Full == 0)
 	})
 }
 
 // needsFullDisk reports whether the voters that are heard are a majority only with one that is below its reserve.
 // More data would fill that disk and end its node, and the range could then not even delete.
-func (r *Replica) needsFullDisk() bool {
+func (r *Leadership) needsFullDisk() bool {
 	heard := func(evenIfFull bool) bool {
 		return r.State.Desc.Majority(func(member ranges.Replica) bool {
-			if l := r.Set.Peers.Link(member.Node); l != nil {
+			if l := r.set.Peers.Link(member.Node); l != nil {
 				return l.Condition() != health.Silent && (evenIfFull || l.Latest.Flags&health.Full == 0)
 			}
-			return evenIfFull || !r.Set.Peers.Self.DiskFull
+			return evenIfFull || !r.set.Peers.Self.DiskFull
 		})
 	}
 	return !heard(false) && heard(true)
 }
 
 // admit returns why the range should not take on a write, or nil.
-func (r *Replica) admit(q *serve.Request) *admission.Refusal {
-	s := r.Set
+func (r *Leadership) admit(q *serve.Request) *admission.Refusal {
+	s := r.set
 	switch {
 	case q.System(), batch.Resolves(q.Batch):
 		return nil
@@ -167,8 +167,8 @@ func (r *Replica) admit(q *serve.Request) *admission.Refusal {
 }
 
 // timeWrite has p record its stages when it is answered, if it is sampled.
-func (r *Replica) timeWrite(p Proposal, key []byte) Proposal {
-	s := r.Set
+func (r *Leadership) timeWrite(p Proposal, key []byte) Proposal {
+	s := r.set
 	weight := s.Loop.Timings.Requests.Pick(s.Loop.Counters.Writes)
 	if weight == 0 {
 		return p
