@@ -1,8 +1,10 @@
 package scrub
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -26,11 +28,22 @@ const (
 // waited longest first. A lease that has just come here counts as the longest, so a range
 // cannot escape by moving between nodes.
 func (s *Scrubber) scrubRanges(ctx context.Context) {
+	var (
+		due      []*ranges.Descriptor
+		held     int
+		listedAt time.Time
+	)
 	for pause := time.Duration(0); system.Pause(ctx, pause); {
-		desc, held := s.nextRange()
-		if pause = idlePause; desc == nil {
+		// Each list takes a pass over every replica, which costs far more than comparing a small range.
+		if len(due) == 0 || time.Since(listedAt) >= idlePause {
+			due, held = s.dueRanges()
+			listedAt = time.Now()
+		}
+		if pause = idlePause; len(due) == 0 {
 			continue
 		}
+		desc := due[0]
+		due = due[1:]
 		began := time.Now()
 		if _, err := s.compare(ctx, desc.ID); err != nil {
 			s.cfg.Logger.Debug("a comparison of replicas failed", "range", desc.ID, "error", err)
@@ -44,8 +57,8 @@ func (s *Scrubber) scrubRanges(ctx context.Context) {
 	}
 }
 
-// nextRange returns nil if no range is due. It also counts the node's leases.
-func (s *Scrubber) nextRange() (next *ranges.Descriptor, leases int) {
+// dueRanges returns them with the longest wait first. It also counts the node's leases.
+func (s *Scrubber) dueRanges() (due []*ranges.Descriptor, leases int) {
 	replicas, held, now := s.cfg.Replicas(), s.cfg.Held(), s.cfg.Now()
 	here := make(map[ranges.ID]bool, len(held))
 	for _, desc := range held {
@@ -62,17 +75,18 @@ func (s *Scrubber) nextRange() (next *ranges.Descriptor, leases int) {
 		here[desc.ID] = true
 	}
 	maps.DeleteFunc(known, func(id ranges.ID, _ compared) bool { return !here[id] })
-	var longest time.Duration
+	waits := make(map[ranges.ID]time.Duration, len(held))
 	for _, desc := range held {
 		c, ok := known[desc.ID]
 		if !ok {
 			known[desc.ID] = compared{Since: now}
 		}
-		if waited := now.Sub(c.Tried).Abs(); waited >= rest && waited > longest {
-			next, longest = desc, waited
+		if waited := now.Sub(c.Tried).Abs(); waited >= rest {
+			due, waits[desc.ID] = append(due, desc), waited
 		}
 	}
-	return next, len(held)
+	slices.SortStableFunc(due, func(a, b *ranges.Descriptor) int { return cmp.Compare(waits[b.ID], waits[a.ID]) })
+	return due, len(held)
 }
 
 // compare compares a range that the node holds, and takes note of the outcome.
