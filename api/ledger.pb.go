@@ -544,7 +544,6 @@ type BatchCall struct {
 	//	*BatchCall_Hold
 	//	*BatchCall_Capture
 	//	*BatchCall_Void
-	//	*BatchCall_Reconcile
 	Call          isBatchCall_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -675,15 +674,6 @@ func (x *BatchCall) GetVoid() *VoidRequest {
 	return nil
 }
 
-func (x *BatchCall) GetReconcile() *AccountRequest {
-	if x != nil {
-		if x, ok := x.Call.(*BatchCall_Reconcile); ok {
-			return x.Reconcile
-		}
-	}
-	return nil
-}
-
 type isBatchCall_Call interface {
 	isBatchCall_Call()
 }
@@ -724,10 +714,6 @@ type BatchCall_Void struct {
 	Void *VoidRequest `protobuf:"bytes,10,opt,name=void,proto3,oneof"`
 }
 
-type BatchCall_Reconcile struct {
-	Reconcile *AccountRequest `protobuf:"bytes,11,opt,name=reconcile,proto3,oneof"`
-}
-
 func (*BatchCall_Post) isBatchCall_Call() {}
 
 func (*BatchCall_Transfer) isBatchCall_Call() {}
@@ -745,8 +731,6 @@ func (*BatchCall_Hold) isBatchCall_Call() {}
 func (*BatchCall_Capture) isBatchCall_Call() {}
 
 func (*BatchCall_Void) isBatchCall_Call() {}
-
-func (*BatchCall_Reconcile) isBatchCall_Call() {}
 
 type LedgerAnswers struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -808,7 +792,6 @@ type BatchAnswer struct {
 	//	*BatchAnswer_Hold
 	//	*BatchAnswer_Capture
 	//	*BatchAnswer_Void
-	//	*BatchAnswer_Reconcile
 	//	*BatchAnswer_Error
 	Answer        isBatchAnswer_Answer `protobuf_oneof:"answer"`
 	unknownFields protoimpl.UnknownFields
@@ -940,15 +923,6 @@ func (x *BatchAnswer) GetVoid() *VoidResponse {
 	return nil
 }
 
-func (x *BatchAnswer) GetReconcile() *ReconcileResponse {
-	if x != nil {
-		if x, ok := x.Answer.(*BatchAnswer_Reconcile); ok {
-			return x.Reconcile
-		}
-	}
-	return nil
-}
-
 func (x *BatchAnswer) GetError() *CallError {
 	if x != nil {
 		if x, ok := x.Answer.(*BatchAnswer_Error); ok {
@@ -998,10 +972,6 @@ type BatchAnswer_Void struct {
 	Void *VoidResponse `protobuf:"bytes,10,opt,name=void,proto3,oneof"`
 }
 
-type BatchAnswer_Reconcile struct {
-	Reconcile *ReconcileResponse `protobuf:"bytes,11,opt,name=reconcile,proto3,oneof"`
-}
-
 type BatchAnswer_Error struct {
 	Error *CallError `protobuf:"bytes,15,opt,name=error,proto3,oneof"`
 }
@@ -1023,8 +993,6 @@ func (*BatchAnswer_Hold) isBatchAnswer_Answer() {}
 func (*BatchAnswer_Capture) isBatchAnswer_Answer() {}
 
 func (*BatchAnswer_Void) isBatchAnswer_Answer() {}
-
-func (*BatchAnswer_Reconcile) isBatchAnswer_Answer() {}
 
 func (*BatchAnswer_Error) isBatchAnswer_Answer() {}
 
@@ -3172,7 +3140,7 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x06answer\"e\n" +
 	"\vLedgerBatch\x12/\n" +
 	"\x05calls\x18\x01 \x03(\v2\x19.leasekeeper.v1.BatchCallR\x05calls\x12%\n" +
-	"\x0etimeout_millis\x18\x02 \x01(\rR\rtimeoutMillis\"\x8a\x05\n" +
+	"\x0etimeout_millis\x18\x02 \x01(\rR\rtimeoutMillis\"\xca\x04\n" +
 	"\tBatchCall\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x121\n" +
 	"\x04post\x18\x02 \x01(\v2\x1b.leasekeeper.v1.PostRequestH\x00R\x04post\x12C\n" +
@@ -3185,11 +3153,10 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x04hold\x18\b \x01(\v2!.leasekeeper.v1.LedgerHoldRequestH\x00R\x04hold\x12:\n" +
 	"\acapture\x18\t \x01(\v2\x1e.leasekeeper.v1.CaptureRequestH\x00R\acapture\x121\n" +
 	"\x04void\x18\n" +
-	" \x01(\v2\x1b.leasekeeper.v1.VoidRequestH\x00R\x04void\x12>\n" +
-	"\treconcile\x18\v \x01(\v2\x1e.leasekeeper.v1.AccountRequestH\x00R\treconcileB\x06\n" +
+	" \x01(\v2\x1b.leasekeeper.v1.VoidRequestH\x00R\x04voidB\x06\n" +
 	"\x04call\"F\n" +
 	"\rLedgerAnswers\x125\n" +
-	"\aanswers\x18\x01 \x03(\v2\x1b.leasekeeper.v1.BatchAnswerR\aanswers\"\xbb\x05\n" +
+	"\aanswers\x18\x01 \x03(\v2\x1b.leasekeeper.v1.BatchAnswerR\aanswers\"\xf8\x04\n" +
 	"\vBatchAnswer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12-\n" +
 	"\x04post\x18\x02 \x01(\v2\x17.leasekeeper.v1.ReceiptH\x00R\x04post\x12D\n" +
@@ -3202,8 +3169,7 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x04hold\x18\b \x01(\v2\".leasekeeper.v1.LedgerHoldResponseH\x00R\x04hold\x12B\n" +
 	"\acapture\x18\t \x01(\v2&.leasekeeper.v1.LedgerTransferResponseH\x00R\acapture\x122\n" +
 	"\x04void\x18\n" +
-	" \x01(\v2\x1c.leasekeeper.v1.VoidResponseH\x00R\x04void\x12A\n" +
-	"\treconcile\x18\v \x01(\v2!.leasekeeper.v1.ReconcileResponseH\x00R\treconcile\x121\n" +
+	" \x01(\v2\x1c.leasekeeper.v1.VoidResponseH\x00R\x04void\x121\n" +
 	"\x05error\x18\x0f \x01(\v2\x19.leasekeeper.v1.CallErrorH\x00R\x05errorB\b\n" +
 	"\x06answer\"9\n" +
 	"\tCallError\x12\x12\n" +
@@ -3473,101 +3439,99 @@ var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	27, // 13: leasekeeper.v1.BatchCall.hold:type_name -> leasekeeper.v1.LedgerHoldRequest
 	29, // 14: leasekeeper.v1.BatchCall.capture:type_name -> leasekeeper.v1.CaptureRequest
 	30, // 15: leasekeeper.v1.BatchCall.void:type_name -> leasekeeper.v1.VoidRequest
-	25, // 16: leasekeeper.v1.BatchCall.reconcile:type_name -> leasekeeper.v1.AccountRequest
-	10, // 17: leasekeeper.v1.LedgerAnswers.answers:type_name -> leasekeeper.v1.BatchAnswer
-	3,  // 18: leasekeeper.v1.BatchAnswer.post:type_name -> leasekeeper.v1.Receipt
-	22, // 19: leasekeeper.v1.BatchAnswer.transfer:type_name -> leasekeeper.v1.LedgerTransferResponse
-	26, // 20: leasekeeper.v1.BatchAnswer.open_account:type_name -> leasekeeper.v1.Account
-	13, // 21: leasekeeper.v1.BatchAnswer.balance:type_name -> leasekeeper.v1.BalanceResponse
-	26, // 22: leasekeeper.v1.BatchAnswer.get_account:type_name -> leasekeeper.v1.Account
-	5,  // 23: leasekeeper.v1.BatchAnswer.post_all:type_name -> leasekeeper.v1.PostAllResponse
-	28, // 24: leasekeeper.v1.BatchAnswer.hold:type_name -> leasekeeper.v1.LedgerHoldResponse
-	22, // 25: leasekeeper.v1.BatchAnswer.capture:type_name -> leasekeeper.v1.LedgerTransferResponse
-	31, // 26: leasekeeper.v1.BatchAnswer.void:type_name -> leasekeeper.v1.VoidResponse
-	40, // 27: leasekeeper.v1.BatchAnswer.reconcile:type_name -> leasekeeper.v1.ReconcileResponse
-	11, // 28: leasekeeper.v1.BatchAnswer.error:type_name -> leasekeeper.v1.CallError
-	0,  // 29: leasekeeper.v1.BalanceRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 30: leasekeeper.v1.ListRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	19, // 31: leasekeeper.v1.ListResponse.entries:type_name -> leasekeeper.v1.LedgerEntry
-	0,  // 32: leasekeeper.v1.LookupRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 33: leasekeeper.v1.StatementRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	19, // 34: leasekeeper.v1.StatementResponse.entries:type_name -> leasekeeper.v1.LedgerEntry
-	21, // 35: leasekeeper.v1.LedgerTransferRequest.legs:type_name -> leasekeeper.v1.Leg
-	0,  // 36: leasekeeper.v1.Leg.merchant:type_name -> leasekeeper.v1.Merchant
-	3,  // 37: leasekeeper.v1.LedgerTransferResponse.receipts:type_name -> leasekeeper.v1.Receipt
-	0,  // 38: leasekeeper.v1.OpenAccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 39: leasekeeper.v1.LowerFloorRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 40: leasekeeper.v1.AccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 41: leasekeeper.v1.LedgerHoldRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 42: leasekeeper.v1.CaptureRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	20, // 43: leasekeeper.v1.CaptureRequest.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
-	0,  // 44: leasekeeper.v1.VoidRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	44, // 45: leasekeeper.v1.TrialBalanceResponse.totals:type_name -> leasekeeper.v1.TrialBalanceResponse.TotalsEntry
-	37, // 46: leasekeeper.v1.TrialBalanceResponse.mark:type_name -> leasekeeper.v1.LedgerMark
-	36, // 47: leasekeeper.v1.LedgerFeedResponse.entries:type_name -> leasekeeper.v1.PostedEntry
-	37, // 48: leasekeeper.v1.LedgerFeedResponse.mark:type_name -> leasekeeper.v1.LedgerMark
-	0,  // 49: leasekeeper.v1.PostedEntry.merchant:type_name -> leasekeeper.v1.Merchant
-	19, // 50: leasekeeper.v1.PostedEntry.entry:type_name -> leasekeeper.v1.LedgerEntry
-	0,  // 51: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
-	43, // 52: leasekeeper.v1.TornTransfersResponse.transfers:type_name -> leasekeeper.v1.TornTransfer
-	0,  // 53: leasekeeper.v1.TornTransfer.merchant:type_name -> leasekeeper.v1.Merchant
-	2,  // 54: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
-	4,  // 55: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
-	7,  // 56: leasekeeper.v1.Ledger.Batch:input_type -> leasekeeper.v1.LedgerBatch
-	7,  // 57: leasekeeper.v1.Ledger.BatchStream:input_type -> leasekeeper.v1.LedgerBatch
-	12, // 58: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
-	14, // 59: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
-	16, // 60: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
-	17, // 61: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
-	20, // 62: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
-	27, // 63: leasekeeper.v1.Ledger.Hold:input_type -> leasekeeper.v1.LedgerHoldRequest
-	29, // 64: leasekeeper.v1.Ledger.Capture:input_type -> leasekeeper.v1.CaptureRequest
-	30, // 65: leasekeeper.v1.Ledger.Void:input_type -> leasekeeper.v1.VoidRequest
-	23, // 66: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
-	25, // 67: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
-	25, // 68: leasekeeper.v1.Ledger.FreezeAccount:input_type -> leasekeeper.v1.AccountRequest
-	25, // 69: leasekeeper.v1.Ledger.UnfreezeAccount:input_type -> leasekeeper.v1.AccountRequest
-	24, // 70: leasekeeper.v1.Ledger.LowerFloor:input_type -> leasekeeper.v1.LowerFloorRequest
-	25, // 71: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
-	38, // 72: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
-	25, // 73: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
-	41, // 74: leasekeeper.v1.Ledger.TornTransfers:input_type -> leasekeeper.v1.TornTransfersRequest
-	32, // 75: leasekeeper.v1.Ledger.TrialBalance:input_type -> leasekeeper.v1.TrialBalanceRequest
-	45, // 76: leasekeeper.v1.Ledger.GetBooks:input_type -> leasekeeper.v1.GetBooksRequest
-	46, // 77: leasekeeper.v1.Ledger.SetBooks:input_type -> leasekeeper.v1.SetBooksRequest
-	47, // 78: leasekeeper.v1.Ledger.ClosePeriod:input_type -> leasekeeper.v1.ClosePeriodRequest
-	34, // 79: leasekeeper.v1.Ledger.Feed:input_type -> leasekeeper.v1.LedgerFeedRequest
-	3,  // 80: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
-	5,  // 81: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
-	9,  // 82: leasekeeper.v1.Ledger.Batch:output_type -> leasekeeper.v1.LedgerAnswers
-	9,  // 83: leasekeeper.v1.Ledger.BatchStream:output_type -> leasekeeper.v1.LedgerAnswers
-	13, // 84: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
-	15, // 85: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
-	19, // 86: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
-	18, // 87: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
-	22, // 88: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
-	28, // 89: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
-	22, // 90: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
-	31, // 91: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
-	26, // 92: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
-	26, // 93: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
-	26, // 94: leasekeeper.v1.Ledger.FreezeAccount:output_type -> leasekeeper.v1.Account
-	26, // 95: leasekeeper.v1.Ledger.UnfreezeAccount:output_type -> leasekeeper.v1.Account
-	26, // 96: leasekeeper.v1.Ledger.LowerFloor:output_type -> leasekeeper.v1.Account
-	26, // 97: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
-	39, // 98: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
-	40, // 99: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
-	42, // 100: leasekeeper.v1.Ledger.TornTransfers:output_type -> leasekeeper.v1.TornTransfersResponse
-	33, // 101: leasekeeper.v1.Ledger.TrialBalance:output_type -> leasekeeper.v1.TrialBalanceResponse
-	48, // 102: leasekeeper.v1.Ledger.GetBooks:output_type -> leasekeeper.v1.Books
-	48, // 103: leasekeeper.v1.Ledger.SetBooks:output_type -> leasekeeper.v1.Books
-	48, // 104: leasekeeper.v1.Ledger.ClosePeriod:output_type -> leasekeeper.v1.Books
-	35, // 105: leasekeeper.v1.Ledger.Feed:output_type -> leasekeeper.v1.LedgerFeedResponse
-	80, // [80:106] is the sub-list for method output_type
-	54, // [54:80] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	10, // 16: leasekeeper.v1.LedgerAnswers.answers:type_name -> leasekeeper.v1.BatchAnswer
+	3,  // 17: leasekeeper.v1.BatchAnswer.post:type_name -> leasekeeper.v1.Receipt
+	22, // 18: leasekeeper.v1.BatchAnswer.transfer:type_name -> leasekeeper.v1.LedgerTransferResponse
+	26, // 19: leasekeeper.v1.BatchAnswer.open_account:type_name -> leasekeeper.v1.Account
+	13, // 20: leasekeeper.v1.BatchAnswer.balance:type_name -> leasekeeper.v1.BalanceResponse
+	26, // 21: leasekeeper.v1.BatchAnswer.get_account:type_name -> leasekeeper.v1.Account
+	5,  // 22: leasekeeper.v1.BatchAnswer.post_all:type_name -> leasekeeper.v1.PostAllResponse
+	28, // 23: leasekeeper.v1.BatchAnswer.hold:type_name -> leasekeeper.v1.LedgerHoldResponse
+	22, // 24: leasekeeper.v1.BatchAnswer.capture:type_name -> leasekeeper.v1.LedgerTransferResponse
+	31, // 25: leasekeeper.v1.BatchAnswer.void:type_name -> leasekeeper.v1.VoidResponse
+	11, // 26: leasekeeper.v1.BatchAnswer.error:type_name -> leasekeeper.v1.CallError
+	0,  // 27: leasekeeper.v1.BalanceRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 28: leasekeeper.v1.ListRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	19, // 29: leasekeeper.v1.ListResponse.entries:type_name -> leasekeeper.v1.LedgerEntry
+	0,  // 30: leasekeeper.v1.LookupRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 31: leasekeeper.v1.StatementRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	19, // 32: leasekeeper.v1.StatementResponse.entries:type_name -> leasekeeper.v1.LedgerEntry
+	21, // 33: leasekeeper.v1.LedgerTransferRequest.legs:type_name -> leasekeeper.v1.Leg
+	0,  // 34: leasekeeper.v1.Leg.merchant:type_name -> leasekeeper.v1.Merchant
+	3,  // 35: leasekeeper.v1.LedgerTransferResponse.receipts:type_name -> leasekeeper.v1.Receipt
+	0,  // 36: leasekeeper.v1.OpenAccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 37: leasekeeper.v1.LowerFloorRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 38: leasekeeper.v1.AccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 39: leasekeeper.v1.LedgerHoldRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,  // 40: leasekeeper.v1.CaptureRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	20, // 41: leasekeeper.v1.CaptureRequest.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
+	0,  // 42: leasekeeper.v1.VoidRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	44, // 43: leasekeeper.v1.TrialBalanceResponse.totals:type_name -> leasekeeper.v1.TrialBalanceResponse.TotalsEntry
+	37, // 44: leasekeeper.v1.TrialBalanceResponse.mark:type_name -> leasekeeper.v1.LedgerMark
+	36, // 45: leasekeeper.v1.LedgerFeedResponse.entries:type_name -> leasekeeper.v1.PostedEntry
+	37, // 46: leasekeeper.v1.LedgerFeedResponse.mark:type_name -> leasekeeper.v1.LedgerMark
+	0,  // 47: leasekeeper.v1.PostedEntry.merchant:type_name -> leasekeeper.v1.Merchant
+	19, // 48: leasekeeper.v1.PostedEntry.entry:type_name -> leasekeeper.v1.LedgerEntry
+	0,  // 49: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
+	43, // 50: leasekeeper.v1.TornTransfersResponse.transfers:type_name -> leasekeeper.v1.TornTransfer
+	0,  // 51: leasekeeper.v1.TornTransfer.merchant:type_name -> leasekeeper.v1.Merchant
+	2,  // 52: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
+	4,  // 53: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
+	7,  // 54: leasekeeper.v1.Ledger.Batch:input_type -> leasekeeper.v1.LedgerBatch
+	7,  // 55: leasekeeper.v1.Ledger.BatchStream:input_type -> leasekeeper.v1.LedgerBatch
+	12, // 56: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
+	14, // 57: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
+	16, // 58: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
+	17, // 59: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
+	20, // 60: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
+	27, // 61: leasekeeper.v1.Ledger.Hold:input_type -> leasekeeper.v1.LedgerHoldRequest
+	29, // 62: leasekeeper.v1.Ledger.Capture:input_type -> leasekeeper.v1.CaptureRequest
+	30, // 63: leasekeeper.v1.Ledger.Void:input_type -> leasekeeper.v1.VoidRequest
+	23, // 64: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
+	25, // 65: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
+	25, // 66: leasekeeper.v1.Ledger.FreezeAccount:input_type -> leasekeeper.v1.AccountRequest
+	25, // 67: leasekeeper.v1.Ledger.UnfreezeAccount:input_type -> leasekeeper.v1.AccountRequest
+	24, // 68: leasekeeper.v1.Ledger.LowerFloor:input_type -> leasekeeper.v1.LowerFloorRequest
+	25, // 69: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
+	38, // 70: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
+	25, // 71: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
+	41, // 72: leasekeeper.v1.Ledger.TornTransfers:input_type -> leasekeeper.v1.TornTransfersRequest
+	32, // 73: leasekeeper.v1.Ledger.TrialBalance:input_type -> leasekeeper.v1.TrialBalanceRequest
+	45, // 74: leasekeeper.v1.Ledger.GetBooks:input_type -> leasekeeper.v1.GetBooksRequest
+	46, // 75: leasekeeper.v1.Ledger.SetBooks:input_type -> leasekeeper.v1.SetBooksRequest
+	47, // 76: leasekeeper.v1.Ledger.ClosePeriod:input_type -> leasekeeper.v1.ClosePeriodRequest
+	34, // 77: leasekeeper.v1.Ledger.Feed:input_type -> leasekeeper.v1.LedgerFeedRequest
+	3,  // 78: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
+	5,  // 79: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
+	9,  // 80: leasekeeper.v1.Ledger.Batch:output_type -> leasekeeper.v1.LedgerAnswers
+	9,  // 81: leasekeeper.v1.Ledger.BatchStream:output_type -> leasekeeper.v1.LedgerAnswers
+	13, // 82: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
+	15, // 83: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
+	19, // 84: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
+	18, // 85: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
+	22, // 86: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
+	28, // 87: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
+	22, // 88: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
+	31, // 89: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
+	26, // 90: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
+	26, // 91: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
+	26, // 92: leasekeeper.v1.Ledger.FreezeAccount:output_type -> leasekeeper.v1.Account
+	26, // 93: leasekeeper.v1.Ledger.UnfreezeAccount:output_type -> leasekeeper.v1.Account
+	26, // 94: leasekeeper.v1.Ledger.LowerFloor:output_type -> leasekeeper.v1.Account
+	26, // 95: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
+	39, // 96: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
+	40, // 97: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
+	42, // 98: leasekeeper.v1.Ledger.TornTransfers:output_type -> leasekeeper.v1.TornTransfersResponse
+	33, // 99: leasekeeper.v1.Ledger.TrialBalance:output_type -> leasekeeper.v1.TrialBalanceResponse
+	48, // 100: leasekeeper.v1.Ledger.GetBooks:output_type -> leasekeeper.v1.Books
+	48, // 101: leasekeeper.v1.Ledger.SetBooks:output_type -> leasekeeper.v1.Books
+	48, // 102: leasekeeper.v1.Ledger.ClosePeriod:output_type -> leasekeeper.v1.Books
+	35, // 103: leasekeeper.v1.Ledger.Feed:output_type -> leasekeeper.v1.LedgerFeedResponse
+	78, // [78:104] is the sub-list for method output_type
+	52, // [52:78] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_proto_init() }
@@ -3591,7 +3555,6 @@ func file_leasekeeper_v1_ledger_proto_init() {
 		(*BatchCall_Hold)(nil),
 		(*BatchCall_Capture)(nil),
 		(*BatchCall_Void)(nil),
-		(*BatchCall_Reconcile)(nil),
 	}
 	file_leasekeeper_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{
 		(*BatchAnswer_Post)(nil),
@@ -3603,7 +3566,6 @@ func file_leasekeeper_v1_ledger_proto_init() {
 		(*BatchAnswer_Hold)(nil),
 		(*BatchAnswer_Capture)(nil),
 		(*BatchAnswer_Void)(nil),
-		(*BatchAnswer_Reconcile)(nil),
 		(*BatchAnswer_Error)(nil),
 	}
 	file_leasekeeper_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}

@@ -175,10 +175,6 @@ func (b *batchRun) one(ctx context.Context, call *api.BatchCall, into *api.Batch
 		a := new(api.BatchAnswer_Void)
 		a.Void, err = checked(ctx, b, api.Ledger_Void_FullMethodName, b.Void, call.GetVoid())
 		into.Answer = a
-	case call.GetReconcile() != nil:
-		a := new(api.BatchAnswer_Reconcile)
-		a.Reconcile, err = checked(ctx, b, api.Ledger_Reconcile_FullMethodName, b.Reconcile, call.GetReconcile())
-		into.Answer = a
 	default:
 		err = fmt.Errorf("%w: the call is empty, or of a kind that this release does not know", ledger.ErrInvalid)
 	}
