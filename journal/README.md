@@ -149,6 +149,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [ledger-service](ledger-service.md) | The ledger from any language, failover by hedged calls, and ordered imports |
 | [ledger-at-the-holder](ledger-at-the-holder.md) | Typed calls, a tag in place of a request ID, and why transfers still run in most callers |
 | [books-that-close](books-that-close.md) | One effective date from the votes, sums by day at no cost to a post, and closed days in each range's state |
+| [batches](batches.md) | Calls across accounts, jobs that go range by range, and archiving at 50,000 posts a second |
 | [ledger-and-epochs](ledger-and-epochs.md) | How the ledger learns of a recovery |
 | [etcd-api](etcd-api.md) | etcd's API as a layer over batches |
 | [etcd-snapshots](etcd-snapshots.md) | Making etcd's `Range` a snapshot across ranges |
