@@ -111,6 +111,9 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [allocator](allocator.md) | Moving replicas with no master |
 | [range-sizes](range-sizes.md) | Knowing a range's size without reading it |
 | [placement-by-load](placement-by-load.md) | Returning regions, full disks and hot holders |
+| [moving-for-load-and-bytes](moving-for-load-and-bytes.md) | Spreading a busy or growing span, and measuring the distance of a later region |
+| [room-for-replicas](room-for-replicas.md) | Rebuilds that stop short of the reserve, and a needed voter that is full |
+| [editions](editions.md) | What grew with the number of nodes, and reading the system ranges only for news |
 | [busiest-merchant](busiest-merchant.md) | One merchant at its limit for an hour on separate machines, and what failed |
 | [huge-groups](huge-groups.md) | Repairing a key group that outgrows the log |
 | [full-size](full-size.md) | The road to 90 machines and 400,000 requests a second |

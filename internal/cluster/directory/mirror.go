@@ -64,7 +64,7 @@ func (d *Directory) mirrorPass(ctx context.Context, pace time.Duration) bool {
 	var key []byte
 	for skipped, tries := 0, 0; ; {
 		sources := ancestors(d.cfg.Members.View(), d.cfg.Node)
-		end, err := d.copyPage(ctx, sources[min(skipped, len(sources)):], key)
+		end, err := d.copyPage(ctx, sources, skipped, key)
 		rest := max(pace, mirrorRetry)
 		switch tries++; {
 		case err == nil && len(end) == 0:
@@ -83,16 +83,23 @@ func (d *Directory) mirrorPass(ctx context.Context, pace time.Duration) bool {
 
 var errNotCached = errors.New("the node has yet to cache the page")
 
-// copyPage asks the first of sources, or the directory if there is none. It returns the page's end.
-func (d *Directory) copyPage(ctx context.Context, sources []ranges.NodeID, key []byte) (end []byte, err error) {
+// copyPage asks the first of sources that is not skipped, or the directory if there is none. It returns the page's end.
+func (d *Directory) copyPage(ctx context.Context, sources []ranges.NodeID, skipped int, key []byte) (end []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, mirrorWait)
 	defer cancel()
 	var answer *api.LocateResponse
-	if len(sources) > 0 {
-		answer, err = d.cfg.Ask(ctx, sources[0], &api.LocateRequest{Key: key, Cached: true})
-	} else {
+	switch req := (&api.LocateRequest{Key: key, Limit: mirrorPage}); {
+	case skipped < len(sources):
+		answer, err = d.cfg.Ask(ctx, sources[skipped], &api.LocateRequest{Key: key, Cached: true})
+	case len(sources) == 0:
 		// Locate also bridges a split that is only half published, by asking the replicas.
-		answer, err = d.Locate(ctx, &api.LocateRequest{Key: key, Limit: mirrorPage})
+		answer, err = d.Locate(ctx, req)
+	default:
+		// When a cluster starts, the directory is slow and no node has a page. If all
+		// then asked the replicas, as Locate does, each node would call every other.
+		if answer, err = d.fromDirectory(ctx, req); errors.Is(err, errGap) {
+			answer, err = d.Locate(ctx, req)
+		}
 	}
 	if err != nil {
 		return nil, err
