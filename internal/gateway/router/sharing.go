@@ -99,13 +99,8 @@ func (r *Router) leaveSharing(c *call) {
 	}
 	waiting := slices.DeleteFunc(c.joiners, func(joiner *call) bool { return joiner.finished })
 	c.joiners = nil
-	if failure, _ := errors.AsType[*Error](c.err); len(waiting) > 0 && failure != nil && failure.Cause != nil {
-		last := len(waiting) - 1
-		heir := waiting[last]
-		heir.joiners, waiting = waiting[:last:last], waiting[last:]
-		for _, joiner := range heir.joiners {
-			joiner.joined = heir
-		}
+	if failure, _ := errors.AsType[*Error](c.err); failure != nil && failure.Cause != nil {
+		waiting = r.handOver(waiting)
 	}
 	for _, joiner := range waiting {
 		if joiner.joined = nil; c.resp != nil {
@@ -116,6 +111,22 @@ func (r *Router) leaveSharing(c *call) {
 			r.stir(joiner)
 		}
 	}
+}
+
+// handOver has the youngest of some joiners that has time left lead the older ones. It returns those that have no leader.
+func (r *Router) handOver(joiners []*call) []*call {
+	now := r.monotonic()
+	for i, heir := range slices.Backward(joiners) {
+		// If one that is about to fail could lead, ending them all would take quadratic time.
+		if r.ctx.Err() == nil && heir.ctx.Err() == nil && heir.timeLeft(now) > 0 {
+			heir.joiners = joiners[:i:i]
+			for _, joiner := range heir.joiners {
+				joiner.joined = heir
+			}
+			return joiners[i:]
+		}
+	}
+	return joiners
 }
 
 // awaitedFault returns why c has no result so far, for a joiner that is giving up.

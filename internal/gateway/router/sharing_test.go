@@ -1,11 +1,13 @@
 package router
 
 import (
+	"context"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/clock"
 )
 
 func TestBalancesShareARequestOnlyWithBalances(t *testing.T) {
@@ -51,4 +53,19 @@ func TestReadsThatShareARequestRestAndOutliveItsCaller(t *testing.T) {
 			t.Errorf("%d of the others were answered", answered.Load())
 		}
 	})
+}
+
+func TestJoinersThatHaveAllGivenUpGetNoLeader(t *testing.T) {
+	r := New(Config{})
+	defer r.Close()
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	joiner := func(ctx context.Context) *call { return &call{ctx: ctx, deadline: clock.Never} }
+	if alone := r.handOver([]*call{joiner(gone), joiner(gone)}); len(alone) != 2 || len(alone[1].joiners) > 0 {
+		t.Errorf("%d are left alone", len(alone))
+	}
+	all := []*call{joiner(gone), joiner(t.Context()), joiner(gone)}
+	if alone := r.handOver(all); len(alone) != 2 || all[0].joined != all[1] {
+		t.Errorf("%d are left alone, and the oldest follows %p", len(alone), all[0].joined)
+	}
 }
