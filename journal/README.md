@@ -45,6 +45,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [planned-moves](planned-moves.md) | What a planned move of a lease costs a request, and how many leases a settled cluster moves |
 | [shedding](shedding.md) | Why a node that cannot keep up gives leases away |
 | [hot-clients](hot-clients.md) | Why one client's backlog drained slowly |
+| [clients-that-fall-behind](clients-that-fall-behind.md) | Why a client that was behind stayed there, and calls that wait without a goroutine |
 | [flows](flows.md) | Key groups take turns in a client's backlog, and waiting calls leave the sweep |
 | [flood-waste](flood-waste.md) | Work that a flood wastes, and the trials that did not help |
 

@@ -36,3 +36,25 @@ The first answer does not depend on the number of ranges, but was not measured a
 
 The table keeps the newer route key by key. The tree that it replaced refused a descriptor whole if any newer one
 overlapped it, which left gaps where the older route would have led to a replica that knew better.
+
+## Crowds
+
+`test/bench/clients` dialled 1,500 clients at once, with TLS, at six nodes on two cores with 24,000 ranges. **All failed**, in both runs. Each had made 31 connections, and cost the nodes 62 to 66 ms.
+
+We had expected the routes to be the cost. Loading only one page until a client is busy cut the connections to 18 or 19, and 975 and 1,410 still failed. The loop was in the handshakes.
+All were runnable at once, so the nodes seemed silent and refused lookups for want of CPU, and each client then dialled other nodes.
+
+| Change | Why |
+|---|---|
+| A node starts one handshake at a time, after all else that is runnable | Heartbeats and requests no longer queue behind a crowd |
+| The order is random, and a waiting handshake ends when its caller hangs up | A client that has dialled six nodes is served by one, and leaves the others before they have spent anything |
+| A lookup of one cached route is never refused for load | It costs far less than the connection did |
+| A page that nothing waits for is left to its node for 3 s | It was asked of another every 300 ms |
+
+With the first three, 600 clients and the nodes on one core, none failed. The median had its first answer after 2.4 s and the last after 5.7, and each cost the nodes 11 ms. Without them `Dial` failed, and the run had not ended after 25 s.
+That is one run each, and 600 a core is like 10,000 on four machines. With 1,500 clients that themselves shared two cores, 219 still failed. 10,000 were not tried.
+
+`Dial` still connects to each of its addresses within 120 ms if none answers, and a client made 13 connections in all. Slowing that would make it miss the nearest node, or wait for a paused one.
+Handshakes of gRPC and HTTP do not take turns.
+
+A client that has proved busy loads ahead as before. Otherwise its last gaps would never get enough misses to be filled, and their requests would have a second node to depend on in a failover.
