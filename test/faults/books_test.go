@@ -4,8 +4,10 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -72,4 +74,42 @@ func TestTwentyMidnightsUnderTransfersKillsAndSkewEachTotalZeroForGood(t *testin
 	} else {
 		t.Logf("%+v", report)
 	}
+}
+
+// A range's copy of the books' terms is in no backup, and a range that starts empty has none.
+func TestRangesLearnTheBooksTermsAgainAfterARecoveryAndARestore(t *testing.T) {
+	t.Parallel()
+	c := newEstate(t, 12, identityRanges)
+	const closed ledger.Date = 20_000
+	must(c.runCLI("ledger", "books", "set", "--strict"))(t)
+	must(c.runCLI("ledger", "close-period", closed.String()))(t)
+	saved, posts := filepath.Join(t.TempDir(), "backup"), 0
+	must(c.runCLI("backup", saved))(t)
+	everyRangeRefuses := func(ctx context.Context, books *ledger.Ledger) error {
+		for number := 0; number < c.Merchants; number += lab.MerchantsPerRange {
+			m := ledger.Merchant{Region: lab.Regions[number*len(lab.Regions)/c.Merchants], Number: uint32(number)}
+			for day, want := range map[ledger.Date]error{closed: ledger.ErrPeriodClosed, 0: ledger.ErrNoAccount} {
+				posts++
+				if _, err := books.Post(ctx, m, ledger.Posting{ID: fmt.Sprint(posts), Effective: day}); !errors.Is(err, want) && (day != 0 || !errors.Is(err, ledger.ErrInvalid)) {
+					return fmt.Errorf("a post to %s for %v got %w", m.Name(), day, err)
+				}
+			}
+		}
+		return nil
+	}
+	c.letFollowersHear(t)
+
+	lost := c.machines(t, false)[0]
+	c.killAll(t, lost...)
+	c.confirmRecovery(t, "--lost", c.lostIDs(t, lost...), "--create-empty")
+	c.within(t, time.Minute, func(context.Context) error {
+		_, err := c.runCLI("lost", "restore", saved, "--confirm")
+		return err
+	})
+	books := c.ledger(t)
+	c.within(t, time.Minute, func(ctx context.Context) error { return everyRangeRefuses(ctx, books) })
+
+	c.loseEverything(t)
+	must(c.runCLI("restore", saved, "--nodes", fmt.Sprint(len(c.Nodes))))(t)
+	check(t, everyRangeRefuses(c.ctx, c.ledger(t)))
 }
