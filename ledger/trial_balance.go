@@ -53,13 +53,14 @@ func (l *Ledger) trialBalance(ctx context.Context, prefix string, day Date) (Tri
 }
 
 func (l *Ledger) addUpAtACut(ctx context.Context, prefix string, day Date) (TrialBalance, error) {
+	closed := l.isClosed(ctx, day)
 	// The reads start after the cut's mark, so each head has every entry that had committed by then.
 	cut, err := l.markNow(ctx, prefix)
 	if err != nil {
 		return TrialBalance{}, err
 	}
 	heads, err := l.readHeads(ctx, prefix, day)
-	if err == nil {
+	if err == nil && !closed {
 		err = l.takeOffLaterEntries(ctx, prefix, day, cut, heads)
 	}
 	if err != nil {
@@ -70,6 +71,15 @@ func (l *Ledger) addUpAtACut(ctx context.Context, prefix string, day Date) (Tria
 		result.Totals[currency] = heads.totals[i]
 	}
 	return result, nil
+}
+
+// isClosed reports whether a day is known to be closed. Its sums are then the same at every cut, and no later entry need be read.
+func (l *Ledger) isClosed(ctx context.Context, day Date) bool {
+	if day >= LastDate {
+		return false
+	}
+	books, err := l.Books(ctx)
+	return err == nil && day <= books.ClosedThrough
 }
 
 var errFeedEnded = errors.New("the feed ended with no error")
