@@ -3102,11 +3102,218 @@ func (x *TornTransfer) GetSum() int64 {
 	return 0
 }
 
+// Books has what holds for all accounts.
+type Books struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The time zone of the books' days, such as Europe/Berlin.
+	Zone string `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The last day that has been closed, such as 2027-01-31. It is empty until one has.
+	ClosedThrough string `protobuf:"bytes,2,opt,name=closed_through,json=closedThrough,proto3" json:"closed_through,omitempty"`
+	// The effective date of an entry that gives none.
+	Today string `protobuf:"bytes,3,opt,name=today,proto3" json:"today,omitempty"`
+	// Strict books refuse plain posts, so money moves only by transfers, between accounts that have been opened.
+	Strict        bool `protobuf:"varint,4,opt,name=strict,proto3" json:"strict,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Books) Reset() {
+	*x = Books{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Books) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Books) ProtoMessage() {}
+
+func (x *Books) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Books.ProtoReflect.Descriptor instead.
+func (*Books) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *Books) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *Books) GetClosedThrough() string {
+	if x != nil {
+		return x.ClosedThrough
+	}
+	return ""
+}
+
+func (x *Books) GetToday() string {
+	if x != nil {
+		return x.Today
+	}
+	return ""
+}
+
+func (x *Books) GetStrict() bool {
+	if x != nil {
+		return x.Strict
+	}
+	return false
+}
+
+type GetBooksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBooksRequest) Reset() {
+	*x = GetBooksRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBooksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBooksRequest) ProtoMessage() {}
+
+func (x *GetBooksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBooksRequest.ProtoReflect.Descriptor instead.
+func (*GetBooksRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{45}
+}
+
+// SetBooksRequest changes the settings that it has.
+type SetBooksRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Zone          *string                `protobuf:"bytes,1,opt,name=zone,proto3,oneof" json:"zone,omitempty"`
+	Strict        *bool                  `protobuf:"varint,2,opt,name=strict,proto3,oneof" json:"strict,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetBooksRequest) Reset() {
+	*x = SetBooksRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetBooksRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetBooksRequest) ProtoMessage() {}
+
+func (x *SetBooksRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetBooksRequest.ProtoReflect.Descriptor instead.
+func (*SetBooksRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *SetBooksRequest) GetZone() string {
+	if x != nil && x.Zone != nil {
+		return *x.Zone
+	}
+	return ""
+}
+
+func (x *SetBooksRequest) GetStrict() bool {
+	if x != nil && x.Strict != nil {
+		return *x.Strict
+	}
+	return false
+}
+
+type ClosePeriodRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last day to close, such as 2027-01-31. It must be over in the books' time zone.
+	Date          string `protobuf:"bytes,1,opt,name=date,proto3" json:"date,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClosePeriodRequest) Reset() {
+	*x = ClosePeriodRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClosePeriodRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClosePeriodRequest) ProtoMessage() {}
+
+func (x *ClosePeriodRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClosePeriodRequest.ProtoReflect.Descriptor instead.
+func (*ClosePeriodRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *ClosePeriodRequest) GetDate() string {
+	if x != nil {
+		return x.Date
+	}
+	return ""
+}
+
 var File_leasekeeper_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1bleasekeeper/v1/ledger.proto\x12\x0eleasekeeper.v1\x1a!leasekeeper/v1/ledger_books.proto\"`\n" +
+	"\x1bleasekeeper/v1/ledger.proto\x12\x0eleasekeeper.v1\"`\n" +
 	"\bMerchant\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12$\n" +
@@ -3327,7 +3534,20 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\btransfer\x18\x02 \x01(\tR\btransfer\x124\n" +
 	"\bmerchant\x18\x03 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x03R\x03sum2\xd0\x0f\n" +
+	"\x03sum\x18\x04 \x01(\x03R\x03sum\"p\n" +
+	"\x05Books\x12\x12\n" +
+	"\x04zone\x18\x01 \x01(\tR\x04zone\x12%\n" +
+	"\x0eclosed_through\x18\x02 \x01(\tR\rclosedThrough\x12\x14\n" +
+	"\x05today\x18\x03 \x01(\tR\x05today\x12\x16\n" +
+	"\x06strict\x18\x04 \x01(\bR\x06strict\"\x11\n" +
+	"\x0fGetBooksRequest\"[\n" +
+	"\x0fSetBooksRequest\x12\x17\n" +
+	"\x04zone\x18\x01 \x01(\tH\x00R\x04zone\x88\x01\x01\x12\x1b\n" +
+	"\x06strict\x18\x02 \x01(\bH\x01R\x06strict\x88\x01\x01B\a\n" +
+	"\x05_zoneB\t\n" +
+	"\a_strict\"(\n" +
+	"\x12ClosePeriodRequest\x12\x12\n" +
+	"\x04date\x18\x01 \x01(\tR\x04date2\xd0\x0f\n" +
 	"\x06Ledger\x12<\n" +
 	"\x04Post\x12\x1b.leasekeeper.v1.PostRequest\x1a\x17.leasekeeper.v1.Receipt\x12J\n" +
 	"\aPostAll\x12\x1e.leasekeeper.v1.PostAllRequest\x1a\x1f.leasekeeper.v1.PostAllResponse\x12C\n" +
@@ -3370,7 +3590,7 @@ func file_leasekeeper_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_ledger_proto_rawDescData
 }
 
-var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*Merchant)(nil),               // 0: leasekeeper.v1.Merchant
 	(*Posting)(nil),                // 1: leasekeeper.v1.Posting
@@ -3416,11 +3636,11 @@ var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*TornTransfersRequest)(nil),   // 41: leasekeeper.v1.TornTransfersRequest
 	(*TornTransfersResponse)(nil),  // 42: leasekeeper.v1.TornTransfersResponse
 	(*TornTransfer)(nil),           // 43: leasekeeper.v1.TornTransfer
-	nil,                            // 44: leasekeeper.v1.TrialBalanceResponse.TotalsEntry
+	(*Books)(nil),                  // 44: leasekeeper.v1.Books
 	(*GetBooksRequest)(nil),        // 45: leasekeeper.v1.GetBooksRequest
 	(*SetBooksRequest)(nil),        // 46: leasekeeper.v1.SetBooksRequest
 	(*ClosePeriodRequest)(nil),     // 47: leasekeeper.v1.ClosePeriodRequest
-	(*Books)(nil),                  // 48: leasekeeper.v1.Books
+	nil,                            // 48: leasekeeper.v1.TrialBalanceResponse.TotalsEntry
 }
 var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: leasekeeper.v1.PostRequest.merchant:type_name -> leasekeeper.v1.Merchant
@@ -3466,7 +3686,7 @@ var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 40: leasekeeper.v1.CaptureRequest.merchant:type_name -> leasekeeper.v1.Merchant
 	20, // 41: leasekeeper.v1.CaptureRequest.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
 	0,  // 42: leasekeeper.v1.VoidRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	44, // 43: leasekeeper.v1.TrialBalanceResponse.totals:type_name -> leasekeeper.v1.TrialBalanceResponse.TotalsEntry
+	48, // 43: leasekeeper.v1.TrialBalanceResponse.totals:type_name -> leasekeeper.v1.TrialBalanceResponse.TotalsEntry
 	37, // 44: leasekeeper.v1.TrialBalanceResponse.mark:type_name -> leasekeeper.v1.LedgerMark
 	36, // 45: leasekeeper.v1.LedgerFeedResponse.entries:type_name -> leasekeeper.v1.PostedEntry
 	37, // 46: leasekeeper.v1.LedgerFeedResponse.mark:type_name -> leasekeeper.v1.LedgerMark
@@ -3523,9 +3743,9 @@ var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	40, // 97: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
 	42, // 98: leasekeeper.v1.Ledger.TornTransfers:output_type -> leasekeeper.v1.TornTransfersResponse
 	33, // 99: leasekeeper.v1.Ledger.TrialBalance:output_type -> leasekeeper.v1.TrialBalanceResponse
-	48, // 100: leasekeeper.v1.Ledger.GetBooks:output_type -> leasekeeper.v1.Books
-	48, // 101: leasekeeper.v1.Ledger.SetBooks:output_type -> leasekeeper.v1.Books
-	48, // 102: leasekeeper.v1.Ledger.ClosePeriod:output_type -> leasekeeper.v1.Books
+	44, // 100: leasekeeper.v1.Ledger.GetBooks:output_type -> leasekeeper.v1.Books
+	44, // 101: leasekeeper.v1.Ledger.SetBooks:output_type -> leasekeeper.v1.Books
+	44, // 102: leasekeeper.v1.Ledger.ClosePeriod:output_type -> leasekeeper.v1.Books
 	35, // 103: leasekeeper.v1.Ledger.Feed:output_type -> leasekeeper.v1.LedgerFeedResponse
 	78, // [78:104] is the sub-list for method output_type
 	52, // [52:78] is the sub-list for method input_type
@@ -3539,7 +3759,6 @@ func file_leasekeeper_v1_ledger_proto_init() {
 	if File_leasekeeper_v1_ledger_proto != nil {
 		return
 	}
-	file_leasekeeper_v1_ledger_books_proto_init()
 	file_leasekeeper_v1_ledger_proto_msgTypes[1].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_proto_msgTypes[6].OneofWrappers = []any{
 		(*PostAnswer_Receipt)(nil),
@@ -3574,13 +3793,14 @@ func file_leasekeeper_v1_ledger_proto_init() {
 	file_leasekeeper_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_ledger_proto_rawDesc), len(file_leasekeeper_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   45,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,213 +21,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Books has what holds for all accounts.
-type Books struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The time zone of the books' days, such as Europe/Berlin.
-	Zone string `protobuf:"bytes,1,opt,name=zone,proto3" json:"zone,omitempty"`
-	// The last day that has been closed, such as 2027-01-31. It is empty until one has.
-	ClosedThrough string `protobuf:"bytes,2,opt,name=closed_through,json=closedThrough,proto3" json:"closed_through,omitempty"`
-	// The effective date of an entry that gives none.
-	Today string `protobuf:"bytes,3,opt,name=today,proto3" json:"today,omitempty"`
-	// Strict books refuse plain posts, so money moves only by transfers, between accounts that have been opened.
-	Strict        bool `protobuf:"varint,4,opt,name=strict,proto3" json:"strict,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Books) Reset() {
-	*x = Books{}
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Books) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Books) ProtoMessage() {}
-
-func (x *Books) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Books.ProtoReflect.Descriptor instead.
-func (*Books) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Books) GetZone() string {
-	if x != nil {
-		return x.Zone
-	}
-	return ""
-}
-
-func (x *Books) GetClosedThrough() string {
-	if x != nil {
-		return x.ClosedThrough
-	}
-	return ""
-}
-
-func (x *Books) GetToday() string {
-	if x != nil {
-		return x.Today
-	}
-	return ""
-}
-
-func (x *Books) GetStrict() bool {
-	if x != nil {
-		return x.Strict
-	}
-	return false
-}
-
-type GetBooksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetBooksRequest) Reset() {
-	*x = GetBooksRequest{}
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetBooksRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetBooksRequest) ProtoMessage() {}
-
-func (x *GetBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetBooksRequest.ProtoReflect.Descriptor instead.
-func (*GetBooksRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{1}
-}
-
-// SetBooksRequest changes the settings that it has.
-type SetBooksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Zone          *string                `protobuf:"bytes,1,opt,name=zone,proto3,oneof" json:"zone,omitempty"`
-	Strict        *bool                  `protobuf:"varint,2,opt,name=strict,proto3,oneof" json:"strict,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SetBooksRequest) Reset() {
-	*x = SetBooksRequest{}
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SetBooksRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SetBooksRequest) ProtoMessage() {}
-
-func (x *SetBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SetBooksRequest.ProtoReflect.Descriptor instead.
-func (*SetBooksRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *SetBooksRequest) GetZone() string {
-	if x != nil && x.Zone != nil {
-		return *x.Zone
-	}
-	return ""
-}
-
-func (x *SetBooksRequest) GetStrict() bool {
-	if x != nil && x.Strict != nil {
-		return *x.Strict
-	}
-	return false
-}
-
-type ClosePeriodRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last day to close, such as 2027-01-31. It must be over in the books' time zone.
-	Date          string `protobuf:"bytes,1,opt,name=date,proto3" json:"date,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ClosePeriodRequest) Reset() {
-	*x = ClosePeriodRequest{}
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ClosePeriodRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ClosePeriodRequest) ProtoMessage() {}
-
-func (x *ClosePeriodRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ClosePeriodRequest.ProtoReflect.Descriptor instead.
-func (*ClosePeriodRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *ClosePeriodRequest) GetDate() string {
-	if x != nil {
-		return x.Date
-	}
-	return ""
-}
-
 // BooksTerms is Books as each range keeps it.
 type BooksTerms struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -246,7 +39,7 @@ type BooksTerms struct {
 
 func (x *BooksTerms) Reset() {
 	*x = BooksTerms{}
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[4]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -258,7 +51,7 @@ func (x *BooksTerms) String() string {
 func (*BooksTerms) ProtoMessage() {}
 
 func (x *BooksTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[4]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -271,7 +64,7 @@ func (x *BooksTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BooksTerms.ProtoReflect.Descriptor instead.
 func (*BooksTerms) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{4}
+	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *BooksTerms) GetRevision() int64 {
@@ -320,7 +113,7 @@ type BooksChange struct {
 
 func (x *BooksChange) Reset() {
 	*x = BooksChange{}
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -332,7 +125,7 @@ func (x *BooksChange) String() string {
 func (*BooksChange) ProtoMessage() {}
 
 func (x *BooksChange) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[5]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -345,7 +138,7 @@ func (x *BooksChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BooksChange.ProtoReflect.Descriptor instead.
 func (*BooksChange) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{5}
+	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *BooksChange) GetStart() []byte {
@@ -374,7 +167,7 @@ type BooksCall struct {
 
 func (x *BooksCall) Reset() {
 	*x = BooksCall{}
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -386,7 +179,7 @@ func (x *BooksCall) String() string {
 func (*BooksCall) ProtoMessage() {}
 
 func (x *BooksCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[6]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -399,7 +192,7 @@ func (x *BooksCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BooksCall.ProtoReflect.Descriptor instead.
 func (*BooksCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{6}
+	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BooksCall) GetSet() *SetBooksRequest {
@@ -432,7 +225,7 @@ type RulesCall struct {
 
 func (x *RulesCall) Reset() {
 	*x = RulesCall{}
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -444,7 +237,7 @@ func (x *RulesCall) String() string {
 func (*RulesCall) ProtoMessage() {}
 
 func (x *RulesCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[7]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -457,7 +250,7 @@ func (x *RulesCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RulesCall.ProtoReflect.Descriptor instead.
 func (*RulesCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{7}
+	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RulesCall) GetCurrency() string {
@@ -499,7 +292,7 @@ type AddUp struct {
 
 func (x *AddUp) Reset() {
 	*x = AddUp{}
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -511,7 +304,7 @@ func (x *AddUp) String() string {
 func (*AddUp) ProtoMessage() {}
 
 func (x *AddUp) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -524,7 +317,7 @@ func (x *AddUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddUp.ProtoReflect.Descriptor instead.
 func (*AddUp) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AddUp) GetThrough() int64 {
@@ -554,7 +347,7 @@ type AccountSum struct {
 
 func (x *AccountSum) Reset() {
 	*x = AccountSum{}
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +359,7 @@ func (x *AccountSum) String() string {
 func (*AccountSum) ProtoMessage() {}
 
 func (x *AccountSum) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +372,7 @@ func (x *AccountSum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountSum.ProtoReflect.Descriptor instead.
 func (*AccountSum) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AccountSum) GetRegion() []byte {
@@ -642,7 +435,7 @@ type UndatedEntries struct {
 
 func (x *UndatedEntries) Reset() {
 	*x = UndatedEntries{}
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +447,7 @@ func (x *UndatedEntries) String() string {
 func (*UndatedEntries) ProtoMessage() {}
 
 func (x *UndatedEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_ledger_books_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +460,7 @@ func (x *UndatedEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UndatedEntries.ProtoReflect.Descriptor instead.
 func (*UndatedEntries) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_ledger_books_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UndatedEntries) GetNumber() uint32 {
@@ -688,20 +481,7 @@ var File_leasekeeper_v1_ledger_books_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_ledger_books_proto_rawDesc = "" +
 	"\n" +
-	"!leasekeeper/v1/ledger_books.proto\x12\x0eleasekeeper.v1\"p\n" +
-	"\x05Books\x12\x12\n" +
-	"\x04zone\x18\x01 \x01(\tR\x04zone\x12%\n" +
-	"\x0eclosed_through\x18\x02 \x01(\tR\rclosedThrough\x12\x14\n" +
-	"\x05today\x18\x03 \x01(\tR\x05today\x12\x16\n" +
-	"\x06strict\x18\x04 \x01(\bR\x06strict\"\x11\n" +
-	"\x0fGetBooksRequest\"[\n" +
-	"\x0fSetBooksRequest\x12\x17\n" +
-	"\x04zone\x18\x01 \x01(\tH\x00R\x04zone\x88\x01\x01\x12\x1b\n" +
-	"\x06strict\x18\x02 \x01(\bH\x01R\x06strict\x88\x01\x01B\a\n" +
-	"\x05_zoneB\t\n" +
-	"\a_strict\"(\n" +
-	"\x12ClosePeriodRequest\x12\x12\n" +
-	"\x04date\x18\x01 \x01(\tR\x04date\"\x82\x01\n" +
+	"!leasekeeper/v1/ledger_books.proto\x12\x0eleasekeeper.v1\x1a\x1bleasekeeper/v1/ledger.proto\"\x82\x01\n" +
 	"\n" +
 	"BooksTerms\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12\x16\n" +
@@ -748,29 +528,26 @@ func file_leasekeeper_v1_ledger_books_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_ledger_books_proto_rawDescData
 }
 
-var file_leasekeeper_v1_ledger_books_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_leasekeeper_v1_ledger_books_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_leasekeeper_v1_ledger_books_proto_goTypes = []any{
-	(*Books)(nil),              // 0: leasekeeper.v1.Books
-	(*GetBooksRequest)(nil),    // 1: leasekeeper.v1.GetBooksRequest
-	(*SetBooksRequest)(nil),    // 2: leasekeeper.v1.SetBooksRequest
-	(*ClosePeriodRequest)(nil), // 3: leasekeeper.v1.ClosePeriodRequest
-	(*BooksTerms)(nil),         // 4: leasekeeper.v1.BooksTerms
-	(*BooksChange)(nil),        // 5: leasekeeper.v1.BooksChange
-	(*BooksCall)(nil),          // 6: leasekeeper.v1.BooksCall
-	(*RulesCall)(nil),          // 7: leasekeeper.v1.RulesCall
-	(*AddUp)(nil),              // 8: leasekeeper.v1.AddUp
-	(*AccountSum)(nil),         // 9: leasekeeper.v1.AccountSum
-	(*UndatedEntries)(nil),     // 10: leasekeeper.v1.UndatedEntries
+	(*BooksTerms)(nil),      // 0: leasekeeper.v1.BooksTerms
+	(*BooksChange)(nil),     // 1: leasekeeper.v1.BooksChange
+	(*BooksCall)(nil),       // 2: leasekeeper.v1.BooksCall
+	(*RulesCall)(nil),       // 3: leasekeeper.v1.RulesCall
+	(*AddUp)(nil),           // 4: leasekeeper.v1.AddUp
+	(*AccountSum)(nil),      // 5: leasekeeper.v1.AccountSum
+	(*UndatedEntries)(nil),  // 6: leasekeeper.v1.UndatedEntries
+	(*SetBooksRequest)(nil), // 7: leasekeeper.v1.SetBooksRequest
 }
 var file_leasekeeper_v1_ledger_books_proto_depIdxs = []int32{
-	4,  // 0: leasekeeper.v1.BooksChange.terms:type_name -> leasekeeper.v1.BooksTerms
-	2,  // 1: leasekeeper.v1.BooksCall.set:type_name -> leasekeeper.v1.SetBooksRequest
-	10, // 2: leasekeeper.v1.AccountSum.undated:type_name -> leasekeeper.v1.UndatedEntries
-	3,  // [3:3] is the sub-list for method output_type
-	3,  // [3:3] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	0, // 0: leasekeeper.v1.BooksChange.terms:type_name -> leasekeeper.v1.BooksTerms
+	7, // 1: leasekeeper.v1.BooksCall.set:type_name -> leasekeeper.v1.SetBooksRequest
+	6, // 2: leasekeeper.v1.AccountSum.undated:type_name -> leasekeeper.v1.UndatedEntries
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_books_proto_init() }
@@ -778,15 +555,15 @@ func file_leasekeeper_v1_ledger_books_proto_init() {
 	if File_leasekeeper_v1_ledger_books_proto != nil {
 		return
 	}
-	file_leasekeeper_v1_ledger_books_proto_msgTypes[2].OneofWrappers = []any{}
-	file_leasekeeper_v1_ledger_books_proto_msgTypes[7].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_proto_init()
+	file_leasekeeper_v1_ledger_books_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_ledger_books_proto_rawDesc), len(file_leasekeeper_v1_ledger_books_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
