@@ -40,7 +40,20 @@ var operations = map[string]bool{
 	shop + `whole{transfer{legs{` + shop + `} legs{account:"w"}}}`:            false,
 	shop + `whole{transfer{legs{` + shop + `} payer:1}}`:                      false,
 	shop + `whole{transfer{}}`:                                                false,
+
+	shop + `leg{currency:"EUR" post{` + legPost + ` floor:0}}`:          true,
+	shop + `leg{currency:"EUR" post{` + legPost + `} hold:"h" count:4}`: true,
+	shop + `leg{post{` + legPost + `} refusal:VERDICT_DECLINED}`:        true,
+	shop + `leg{post{` + legPost + `} stopped:"closed"}`:                true,
+	shop + `leg{}`: false,
+	shop + `leg{post{id:"a" data:"no name"}}`:                      false,
+	shop + `leg{post{` + legPost + ` unix_milli:5}}`:               false,
+	shop + `leg{post{` + legPost + `} count:101}`:                  false,
+	shop + `leg{post{` + legPost + `} refusal:VERDICT_CONFLICT}`:   false,
+	shop + `leg{post{` + legPost + `} hold_trace:HOLD_TRACE_NONE}`: false,
 }
+
+const legPost = `id:"a" amount:-1 data:"0123456789abcdef0123456789abcdef "`
 
 func parse(t testing.TB, text string) *api.LedgerOp {
 	op := new(api.LedgerOp)
@@ -105,6 +118,33 @@ func FuzzAValidPostStaysInItsKeyGroup(f *testing.F) {
 		posted, _, err := account.Post(g, op, account.Instant{UnixMilli: 1_800_000_000_000})
 		if err != nil || (len(posted.Answers) == len(op.GetPosts().Posts)) != (posted.Obstacle == api.Obstacle_OBSTACLE_NONE) {
 			t.Fatalf("%v gave %v, %v", op, posted, err)
+		}
+	})
+}
+
+func FuzzAValidLegStaysInItsKeyGroupAndIsPostedIfAccepted(f *testing.F) {
+	for text := range operations {
+		encoded, _ := parse(f, text).MarshalVT()
+		f.Add(encoded, "5 1 0 9223372036854775806 0 0", "3 2 1 0", "2 1900000000000", "1")
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte, head, funds, hold, refused string) {
+		op := new(api.LedgerOp)
+		if op.UnmarshalVT(encoded) != nil || account.Check(op) != nil || op.GetLeg() == nil {
+			return
+		}
+		g, at := group{t, op.Account, map[string]account.Stored{}}, account.Instant{UnixMilli: 1_800_000_000_000}
+		for name, value := range map[string]string{"/balance": head, "/funds": funds, "/hold/h": hold, "/refused": refused, "/currency": "EUR"} {
+			g.stored[string(op.Account)+name] = account.Stored{Exists: true, Value: []byte(value)}
+		}
+		for _, step := range account.Outline(op).ThenOps { // Its terms may be from a damaged backup.
+			g.use(append(step.GetPut().GetKey(), step.GetAdd().GetKey()...))
+		}
+		judged, err := account.JudgeLeg(g, op, at)
+		if err != nil || !account.Accepted(judged) {
+			return
+		}
+		if posted, err := account.PostLeg(g, op, judged.Terms, at); posted == nil || err != nil {
+			t.Fatalf("%v was accepted, and then not posted (%v)", op, err)
 		}
 	})
 }
