@@ -25,9 +25,7 @@ func (m *member) newTransactionDriver() *transact.Driver {
 }
 
 func (m *member) sendStep(req *api.Request, done func(*api.Response)) {
-	ctx, cancel := context.WithTimeout(context.Background(), transact.StepTimeout)
-	m.router.Start(ctx, req, func(resp *api.Response, err error) {
-		cancel()
+	m.router.StartWithin(transact.StepTimeout, req, func(resp *api.Response, err error) {
 		if failure, failed := errors.AsType[*router.Error](err); failed {
 			resp = &api.Response{Error: failure.Proto()}
 		}

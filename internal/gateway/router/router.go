@@ -101,6 +101,11 @@ func (r *Router) Start(ctx context.Context, req *api.Request, done func(*api.Res
 	r.start(&call{ctx: ctx, req: req, done: done})
 }
 
+// StartWithin is Start with a time limit in place of a context, which would take a timer of its own.
+func (r *Router) StartWithin(limit time.Duration, req *api.Request, done func(*api.Response, error)) {
+	r.startWithin(limit, &call{ctx: context.Background(), req: req, done: done})
+}
+
 // Forward is Start for a request that this node's store has answered with
 // redirect. It tries only the holder and, while the holder is silent, the store
 // again. Retrying anywhere else is left to the sender, unless the request is unrouted.
@@ -108,7 +113,10 @@ func (r *Router) Forward(ctx context.Context, req *api.Request, redirect *api.Er
 	r.start(&call{ctx: ctx, req: req, done: done, relayed: true, oneHop: !req.Unrouted, redirect: ranges.NodeID(redirect.Holder)})
 }
 
-func (r *Router) start(c *call) {
+func (r *Router) start(c *call) { r.startWithin(r.cfg.Timeout, c) }
+
+// startWithin takes the limit for a call whose context has none.
+func (r *Router) startWithin(limit time.Duration, c *call) {
 	now := r.monotonic()
 	c.shape, c.err = batch.Check(c.req)
 	c.started, c.deadline, c.timeout = now, clock.Never, firstTimeout
@@ -116,7 +124,7 @@ func (r *Router) start(c *call) {
 	if c.relayed {
 		c.deadline = now.Add(forwardTimeout)
 	} else if _, set := c.ctx.Deadline(); !set {
-		c.deadline = now.Add(r.cfg.Timeout)
+		c.deadline = now.Add(limit)
 	}
 	r.submit(c)
 }

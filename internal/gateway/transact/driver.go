@@ -87,11 +87,11 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 	}
 	given := batch.TransactionOf(req.Batch)
 	// Steps may still be in flight when the caller has its answer, so they get a copy of the parts.
-	var t api.Transaction
-	content, err := (&api.Transaction{Parts: given.Parts}).MarshalVT()
-	if err != nil || t.UnmarshalVT(content) != nil {
-		panic(fmt.Sprintf("transaction %v cannot be copied", txn.IDOf(req.Id)))
+	t := api.Transaction{Parts: make([]*api.Part, len(given.Parts))}
+	for i, part := range given.Parts {
+		t.Parts[i] = batch.CopyPart(part)
 	}
+	content, _ := t.MarshalVT() // It fails only for lack of room.
 	groups, _ := batch.Groups(&t) // It has passed the check.
 	who := identity{txn.IDOf(req.Id), xxhash.Sum64(content)}
 	if d.join(who, req, done) {

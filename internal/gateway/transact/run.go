@@ -8,6 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
 
@@ -84,11 +85,14 @@ func (r *run) hear(i int, asked api.Verb, resp *api.Response) {
 // advanceAndUnlock does whatever the answers so far call for.
 func (r *run) advanceAndUnlock() {
 	verdict := r.poll.Verdict()
-	var sends []func()
+	type send struct {
+		part int
+		req  *api.Request
+	}
+	sends := make([]send, 0, 4)
 	for i := range r.parts {
 		if req := r.next(i, verdict); req != nil {
-			verb := r.parts[i].sent
-			sends = append(sends, func() { r.driver.cfg.Send(req, func(resp *api.Response) { r.hear(i, verb, resp) }) })
+			sends = append(sends, send{i, req})
 		}
 	}
 	r.awaited += len(sends)
@@ -107,8 +111,9 @@ func (r *run) advanceAndUnlock() {
 	r.mu.Unlock()
 
 	r.driver.noteOutage(r.identity, missing)
-	for _, send := range sends {
-		send()
+	for _, s := range sends {
+		verb := batch.StepOf(s.req.Batch).Verb
+		r.driver.cfg.Send(s.req, func(resp *api.Response) { r.hear(s.part, verb, resp) })
 	}
 	if outcome != nil {
 		r.driver.count(outcome)

@@ -21,15 +21,40 @@ func CallsLedger(b *api.Batch) bool {
 }
 
 // Calling returns the batch that consists of op.
-func Calling(op *api.LedgerOp) *api.Batch {
-	room := &struct {
-		batch   api.Batch
-		ops     [1]*api.Op
-		op      api.Op
-		wrapper api.Op_Ledger
-	}{wrapper: api.Op_Ledger{Ledger: op}}
-	room.op.Op, room.ops[0], room.batch.ThenOps = &room.wrapper, &room.op, room.ops[:]
+func Calling(op *api.LedgerOp) *api.Batch { return new(callRoom).calling(op) }
+
+// callRoom lets such a batch take one allocation.
+type callRoom struct {
+	batch   api.Batch
+	ops     [1]*api.Op
+	op      api.Op
+	wrapper api.Op_Ledger
+}
+
+func (room *callRoom) calling(op *api.LedgerOp) *api.Batch {
+	room.wrapper.Ledger, room.op.Op, room.ops[0], room.batch.ThenOps = op, &room.wrapper, &room.op, room.ops[:]
 	return &room.batch
+}
+
+// copyLeg is CopyPart, in two allocations and not fifteen. The decoder fills in the messages that it finds in place.
+func copyLeg(op *api.LedgerOp) *api.Part {
+	room := new(struct {
+		callRoom
+		part   api.Part
+		copied api.LedgerOp
+		call   api.LedgerOp_Leg
+		leg    api.LegOp
+		post   api.Post
+		upkeep api.Upkeep
+	})
+	if room.leg.Post, room.call.Leg, room.copied.Call = &room.post, &room.leg, &room.call; op.GetLeg().Upkeep != nil {
+		room.leg.Upkeep = &room.upkeep
+	}
+	if data, err := op.MarshalVT(); err != nil || room.copied.UnmarshalVTUnsafe(data) != nil {
+		panic("a leg cannot be copied")
+	}
+	room.part.Batch, room.part.Commuting = room.calling(&room.copied), true
+	return &room.part
 }
 
 var errLegsKeysChanged = undo(api.Code_CODE_KEYS_LOST, "the account no longer has the keys that its leg relied on")

@@ -33,6 +33,18 @@ func Branches(p *api.Part) (committing, failing []*api.Op) {
 	return p.Batch.ThenOps, p.Batch.ElseOps
 }
 
+// CopyPart returns a part that does what p does, which must be valid, and shares no memory with it.
+func CopyPart(p *api.Part) *api.Part {
+	if op := LegOf(p); op != nil {
+		return copyLeg(op)
+	}
+	copied := new(api.Part)
+	if data, err := p.MarshalVT(); err != nil || copied.UnmarshalVT(data) != nil {
+		panic("a part of a transaction cannot be copied")
+	}
+	return copied
+}
+
 // OnlyReads reports whether t, which must be valid, writes no key whatever its outcome.
 func OnlyReads(t *api.Transaction) bool {
 	return !slices.ContainsFunc(t.Parts, func(p *api.Part) bool {

@@ -67,13 +67,13 @@ func sumsAlike(a, b *sum) bool { return a.field == b.field && a.changes() == b.c
 // useOf is what a crowd of the given parts would have for key.
 func useOf(open []*Record, key []byte) (use keyUse) {
 	for _, r := range open {
-		if r.footprint.putsFixed(key) {
+		if r.reach().putsFixed(key) {
 			use.puts++
 		}
-		for _, test := range naming(r.footprint.tests, key) {
+		for _, test := range naming(r.reach().tests, key) {
 			use.tests = use.tests.change(test, 1, testsAlike)
 		}
-		for _, s := range naming(r.footprint.sums, key) {
+		for _, s := range naming(r.reach().sums, key) {
 			use.sums = use.sums.change(s, 1, sumsAlike)
 		}
 	}
@@ -99,7 +99,7 @@ func newCrowd() *crowd { return &crowd{keys: map[string]keyUse{}, fields: map[fi
 // crowdWith returns the crowd for a group's open parts, of which c has all but the last. Either may be nil.
 func crowdWith(c *crowd, open []*Record) *crowd {
 	if newest := open[len(open)-1]; c != nil && !newest.locked() {
-		c.change(newest.footprint, 1)
+		c.change(newest.reach(), 1)
 		return c
 	}
 	if len(open) < crowdedFrom || slices.ContainsFunc(open, (*Record).locked) {
@@ -107,7 +107,7 @@ func crowdWith(c *crowd, open []*Record) *crowd {
 	}
 	c = newCrowd()
 	for _, r := range open {
-		c.change(r.footprint, 1)
+		c.change(r.reach(), 1)
 	}
 	return c
 }

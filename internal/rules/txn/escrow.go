@@ -107,7 +107,7 @@ type escrow struct {
 func escrowAt(open []*Record, at field) escrow {
 	e := escrow{sums: make([]*sum, 0, len(open)+1), raise: math.MinInt64}
 	for _, r := range open {
-		if s := r.footprint.sumAt(at); s != nil {
+		if s := r.reach().sumAt(at); s != nil {
 			e.add(s)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"iter"
 	"slices"
+	"sync"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -21,6 +22,18 @@ type footprint struct {
 	sums []*sum
 	// credit is isCredit of the part.
 	credit bool
+	// leg is set if the part is one. The lists are then empty until outlined, since most legs are alone in their groups.
+	leg      *api.LedgerOp
+	outlined sync.Once
+}
+
+// reach returns the footprint of a commuting part, with its lists.
+func (r *Record) reach() *footprint {
+	f := r.footprint
+	if f.leg != nil {
+		f.outlined.Do(func() { f.fill(account.Outline(f.leg)) })
+	}
+	return f
 }
 
 // isCredit reports whether p is a commuting part that lowers nothing, and so takes nothing that a debit needs.
@@ -36,11 +49,15 @@ func footprintOf(p *api.Part) *footprint {
 	if !p.Commuting {
 		return nil
 	}
-	b := p.Batch
-	if op := batch.LegOf(p); op != nil {
-		b = account.Outline(op)
+	f := &footprint{credit: isCredit(p), leg: batch.LegOf(p)}
+	if f.leg == nil {
+		f.fill(p.Batch)
 	}
-	f := &footprint{tests: slices.Clone(b.Conditions), credit: isCredit(p)}
+	return f
+}
+
+func (f *footprint) fill(b *api.Batch) {
+	f.tests = slices.Clone(b.Conditions)
 	ops := b.ThenOps
 	padded := make([]bool, len(ops))
 	for _, op := range ops {
@@ -69,7 +86,6 @@ func footprintOf(p *api.Part) *footprint {
 	}
 	sortByKey(f.tests)
 	sortByKey(f.puts)
-	return f
 }
 
 // keyed is a condition, a put or a sum.
@@ -109,7 +125,7 @@ func (f *footprint) putsFixed(key []byte) bool {
 // writingWhatIsRead returns those of a group's commuting parts that may write a key which ops read.
 func writingWhatIsRead(open []*Record, ops []*api.Op) (writing []*Record) {
 	for _, r := range open {
-		if slices.ContainsFunc(ops, r.footprint.changesRead) {
+		if slices.ContainsFunc(ops, r.reach().changesRead) {
 			writing = append(writing, r)
 		}
 	}

@@ -28,7 +28,7 @@ func FixedPutsOf(parts []*Record) FixedPuts {
 		if r.footprint == nil {
 			continue
 		}
-		for _, put := range r.footprint.puts {
+		for _, put := range r.reach().puts {
 			if len(put.KeySplices) == 0 {
 				puts[string(put.Key)] = true
 			}

@@ -57,7 +57,7 @@ var plantedBugs = []struct{ name, file, right, wrong, caught string }{
 	{"credits never pass a debit", "rules/txn/queue.go", "if c.credit && p.isDebit() {", "if false {", byLocks},
 	{"a debit that is awake holds no credit back", "rules/txn/queue.go", "p.covers(c.group) && !passes", "p.covers(c.group) && !passes && !p.Awake", byLocks},
 	{"a debit wounds no credit", "rules/txn/queue.go", "if c.age.Compare(r.Age) < 0 {", "if c.age.Compare(r.Age) < 0 && (r.locked() || !r.footprint.credit) {", byLocks},
-	{"a crowd keeps the parts that have ended", "rules/txn/table.go", "c.change(r.footprint, -1)", "_ = c", byCrowds},
+	{"a crowd keeps the parts that have ended", "rules/txn/table.go", "c.change(r.reach(), -1)", "_ = c", byCrowds},
 	{"a write overtakes whatever it changes", "store/participant/evaluate.go", "err == nil && !may", "err == nil && !may && false", byLocks},
 	{"a new holder loads no locks", "store/serve/pipeline.go", "NewLocks(st.Parts > 0,", "NewLocks(false,", bySimulation},
 	{"a split's right half forgets its parts", "rules/replica/apply.go", "half.Born = s.Head", "half.Born, half.Parts = s.Head, 0", bySimulation},

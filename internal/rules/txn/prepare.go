@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"slices"
@@ -13,25 +14,29 @@ import (
 // It is enough for 32,000 transactions a second that each last a quarter of a second.
 const maxOpen = 8192
 
-// copyOf returns a step that can be changed, and outlasts the request's memory.
-func copyOf(step *api.Step) *api.Step {
-	kept := new(api.Step)
-	if data, err := step.MarshalVT(); err != nil || kept.UnmarshalVT(data) != nil {
-		panic(fmt.Sprintf("a step for key group %q cannot be copied", step.Group))
+// copyGroups returns a copy of groups, and that of the one among them which is given.
+func copyGroups(groups [][]byte, one []byte) (copied [][]byte, copyOfOne []byte) {
+	all, copied := slices.Concat(groups...), make([][]byte, len(groups))
+	for i, group := range groups {
+		if copied[i], all = all[:len(group):len(group)], all[len(group):]; bytes.Equal(group, one) {
+			copyOfOne = copied[i]
+		}
 	}
-	return kept
+	return copied, copyOfOne
 }
 
 // prepare votes on a new part, given those that are open in its group.
 func (s *stepper) prepare(open []*Record) (Decision, error) {
-	kept := copyOf(&api.Step{Group: s.Group, Groups: s.Groups, ExpectedEpochs: s.ExpectedEpochs, Part: s.Part})
+	// The record outlasts the request's memory.
+	part := batch.CopyPart(s.Part)
+	groups, group := copyGroups(s.Groups, s.Group)
 	// A condition on the clock keeps the present reading, since a later one could fail a part that has voted yes.
-	for _, c := range kept.Part.Batch.Conditions {
+	for _, c := range part.Batch.Conditions {
 		batch.FixClock(c, s.Now)
 	}
 	r := &Record{
-		Age: Age{s.BeganUnixMilli, s.id}, Standing: Prepared, Group: kept.Group, Groups: kept.Groups, Digest: s.Digest,
-		Time: s.Time, Epoch: s.Epoch, ExpectedEpochs: kept.ExpectedEpochs, Part: kept.Part,
+		Age: Age{s.BeganUnixMilli, s.id}, Standing: Prepared, Group: group, Groups: groups, Digest: s.Digest,
+		Time: s.Time, Epoch: s.Epoch, ExpectedEpochs: slices.Clone(s.ExpectedEpochs), Part: part,
 	}
 	if batch.LegOf(r.Part) != nil {
 		return s.prepareLeg(r, open)
@@ -117,14 +122,14 @@ func (s *stepper) conflicts(r *Record, open []*Record) (rivals []*Record, err er
 		}
 		return found[string(key)]
 	}
-	if s.crowd != nil && !s.crowd.disturbs(r.footprint, exists) {
+	if s.crowd != nil && !s.crowd.disturbs(r.reach(), exists) {
 		return nil, err
 	}
 	// As a crowd of one, the part can be compared with another by one lookup for each of that one's keys.
 	alone := newCrowd()
-	alone.change(r.footprint, 1)
+	alone.change(r.reach(), 1)
 	for _, other := range open {
-		if other.locked() || alone.disturbs(other.footprint, exists) {
+		if other.locked() || alone.disturbs(other.reach(), exists) {
 			rivals = append(rivals, other)
 		}
 	}
@@ -134,7 +139,7 @@ func (s *stepper) conflicts(r *Record, open []*Record) (rivals []*Record, err er
 // reserve follows a commuting part's successful trial. The part votes yes only if its bounds,
 // and those of the open parts, hold for every outcome of the others.
 func (s *stepper) reserve(r *Record, open []*Record) (Decision, error) {
-	for _, mine := range r.footprint.sums {
+	for _, mine := range r.reach().sums {
 		value, err := s.present(mine)
 		if err != nil {
 			return Decision{}, err
@@ -179,7 +184,7 @@ func (s *stepper) undone(r *Record, open []*Record, why *api.Error) (Decision, e
 // room for one of its adds. It then waits to see whether they do.
 func (s *stepper) unlessFunded(r *Record, open []*Record, refusal Decision) (Decision, error) {
 	var rivals []*Record
-	for _, mine := range r.footprint.sums {
+	for _, mine := range r.reach().sums {
 		value, err := s.present(mine)
 		if err != nil {
 			return Decision{}, err
@@ -203,5 +208,5 @@ func (s *stepper) present(of *sum) (int64, error) {
 }
 
 func addingTo(open []*Record, at field) []*Record {
-	return slices.DeleteFunc(slices.Clone(open), func(r *Record) bool { return r.footprint.sumAt(at) == nil })
+	return slices.DeleteFunc(slices.Clone(open), func(r *Record) bool { return r.reach().sumAt(at) == nil })
 }

@@ -120,7 +120,19 @@ func (r *Record) locked() bool { return r.footprint == nil }
 
 // Request returns the request that takes a step of the transaction with the given ID.
 func Request(id ID, step *api.Step) *api.Request {
-	return &api.Request{Id: id.Proto(), Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Step{Step: step}}}}}
+	room := &struct {
+		request api.Request
+		id      ID
+		proto   api.RequestID
+		batch   api.Batch
+		ops     [1]*api.Op
+		op      api.Op
+		wrapper api.Op_Step
+	}{id: id, wrapper: api.Op_Step{Step: step}}
+	room.proto.UnixMilli, room.proto.Nonce = id.UnixMilli(), room.id[8:]
+	room.op.Op, room.ops[0], room.batch.ThenOps = &room.wrapper, &room.op, room.ops[:]
+	room.request.Id, room.request.Batch = &room.proto, &room.batch
+	return &room.request
 }
 
 // restoredBit shares a stored record's byte for its standing.

@@ -98,7 +98,7 @@ func (t *Table) remove(r *Record) {
 		i := slices.Index(open, r)
 		t.open[group] = slices.Delete(open, i, i+1)
 		if c := t.crowds[group]; c != nil {
-			c.change(r.footprint, -1)
+			c.change(r.reach(), -1)
 		}
 	}
 }

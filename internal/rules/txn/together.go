@@ -2,7 +2,6 @@ package txn
 
 import (
 	"fmt"
-	"slices"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
@@ -14,10 +13,9 @@ import (
 // That takes the place of the first part's vote, so the transaction still has one outcome if another driver
 // prepares its parts. The vote is a no, which ends those, and it has the results for that driver's caller.
 func (t *Table) postTogether(s *stepper) (Decision, error) {
-	kept := copyOf(&api.Step{Part: s.Part, Together: s.Together})
 	records, day := make([]*Record, 0, 1+len(s.Together)), int64(0)
-	for _, part := range slices.Insert(kept.Together, 0, kept.Part) {
-		r := &Record{Group: batch.LegOf(part).Account, Part: part}
+	for _, part := range append([]*api.Part{s.Part}, s.Together...) {
+		r := &Record{Group: batch.LegOf(part).Account, Part: batch.CopyPart(part)} // Its vote gives it terms.
 		if !s.Span.Contains(r.Group) || t.excludes(&Claim{group: r.Group, shares: true}) {
 			return Decision{Vote: new(api.Vote)}, nil
 		}
