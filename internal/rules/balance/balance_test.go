@@ -169,3 +169,32 @@ func TestMeterFindsTheRateAndForgetsIt(t *testing.T) {
 		t.Errorf("a minute of silence reads as %v", m.Rate())
 	}
 }
+
+func TestAPeerThatIsMuchSlowerThanItsNeighbourIsNotTheHeirOfARegion(t *testing.T) {
+	desc, p := &ranges.Descriptor{ID: 7}, Planner{Region: "east"}
+	var peers []*Peer
+	for i, region := range []string{"east", "east", "central", "central", "west"} {
+		desc.Replicas = append(desc.Replicas, ranges.Replica{ID: ranges.ReplicaID(i + 1), Node: ranges.NodeID(i + 1), Region: region, Role: api.Role_ROLE_VOTER})
+		peers = append(peers, &Peer{Node: ranges.NodeID(i + 1), Region: region, Reported: health.Work{Forecast: health.Forecast{Capacity: 10_000}}})
+	}
+	leases, now := []Lease{{Desc: desc, Preferred: []string{"east", "central"}, Load: 10}}, clock.Mono(time.Hour)
+	// heirsWith gives the second region's nodes their tails for so long.
+	heirsWith := func(third, fourth, length time.Duration) lease.Heirs {
+		peers[2].Tail, peers[3].Tail = third*time.Millisecond, fourth*time.Millisecond
+		for range length / health.Tick {
+			now = now.Add(health.Tick)
+			p.Survey(peers[1:], now)
+		}
+		p.Plan(leases)
+		return leases[0].Heirs
+	}
+	// Whichever is first by policy needs no naming.
+	if a, b := heirsWith(25, 5, time.Minute), heirsWith(5, 25, time.Minute); !(a == lease.Heirs{2, 4} && b == lease.Heirs{} || a == lease.Heirs{} && b == lease.Heirs{2, 3}) {
+		t.Errorf("with one and then the other slower, the heirs are %v and %v", a, b)
+	}
+	for _, got := range []lease.Heirs{heirsWith(25, 25, time.Minute), heirsWith(5, 5, time.Minute), heirsWith(40, 5, time.Second), heirsWith(5, 40, time.Second)} {
+		if got != (lease.Heirs{}) {
+			t.Errorf("with no lasting difference, the heirs are %v", got)
+		}
+	}
+}

@@ -75,6 +75,9 @@ type candidate struct {
 	peer int
 	// abroad means that it is not in the holder's region.
 	abroad bool
+	// outpaced means that another candidate in its region has lately been much quicker. A node that keeps up with its
+	// own leases, but only just, would take the longest to work off the requests that wait for a successor.
+	outpaced bool
 }
 
 // appendCandidates appends those of a lease that is held in the given region, in the order of its policy.
@@ -83,8 +86,13 @@ func appendCandidates(all []candidate, l *Lease, region string, peers []*Peer) [
 	for i := range l.Desc.Replicas {
 		member := &l.Desc.Replicas[i]
 		if peer := slices.IndexFunc(peers, func(p *Peer) bool { return p.Node == member.Node && !p.Away }); peer >= 0 && keeper.MayHold(*member) {
-			all = append(all, candidate{member, peer, member.Region != region})
+			all = append(all, candidate{replica: member, peer: peer, abroad: member.Region != region})
 		}
+	}
+	for i := from; i < len(all); i++ {
+		all[i].outpaced = slices.ContainsFunc(all[from:], func(other candidate) bool {
+			return other.replica.Region == all[i].replica.Region && peers[other.peer].usually.Outpaces(peers[all[i].peer].usually, 0)
+		})
 	}
 	slices.SortFunc(all[from:], func(a, b candidate) int {
 		return keeper.CompareByPolicy(l.Desc.ID, l.Preferred, *a.replica, *b.replica)
@@ -188,12 +196,15 @@ func (f *failure) choose(e *estate) int {
 	return best
 }
 
-// utilization returns that of the candidate's node, if it inherited the estate too.
+// utilization returns that of the candidate's node, if it inherited the estate too. One that is outpaced has no room.
 func (f *failure) utilization(e *estate, candidate int) float64 {
 	peer := e.candidates[candidate].peer
 	work, more := f.work[peer], f.inherited[peer]+e.lease.Load
 	if f.ofRegion {
 		more += float64(work.Inheritance)
+	}
+	if e.candidates[candidate].outpaced {
+		return max(work.Utilization(more), 1)
 	}
 	return work.Utilization(more)
 }

@@ -13,6 +13,8 @@ import (
 const (
 	// giftCounted is how long a lease that was sent to a peer may take to show in its reports.
 	giftCounted = 500 * time.Millisecond
+	// tailMemory keeps a peer whose tail comes and goes from changing the heirs in every plan.
+	tailMemory = 5 * time.Second
 	// mostAssumed bounds the capacity of a peer that reports none. A node of release 0.2 gives its
 	// leases away from 4,000 requests a second, and must not look so idle that they are sent back.
 	mostAssumed = 10_000
@@ -35,15 +37,18 @@ type Planner struct {
 
 // Peer is what a Planner keeps about a node with which its own shares ranges.
 type Peer struct {
-	// The caller brings these four up to date before each Survey. Away means that it is slow, or not healthy.
+	// The caller brings these five up to date before each Survey. Away means that it is slow, or not healthy.
 	Node     ranges.NodeID
 	Region   string
 	Away     bool
 	Reported health.Work
+	Tail     time.Duration
 
 	// FairShare is for keeper.Node.
 	FairShare float64
 
+	// usually has its Tail, averaged over about tailMemory.
+	usually health.Promptness
 	// bequest and inheritance are to be reported to it. See health.Forecast.
 	bequest, inheritance int
 	// gifts are the leases that were sent to it too recently for Reported to show them, oldest first.
@@ -98,6 +103,7 @@ func (p *Planner) Survey(peers []*Peer, now clock.Mono) {
 		for len(peer.gifts) > 0 && now.Sub(peer.gifts[0].at) >= giftCounted {
 			peer.gifts, peer.giftLoad = peer.gifts[1:], peer.giftLoad-peer.gifts[0].load
 		}
+		peer.usually.Tail = time.Duration(smooth(float64(peer.usually.Tail), float64(peer.Tail), health.Tick, tailMemory))
 		held := 0
 		if !peer.Away {
 			held = p.WorkOf(peer).Leases

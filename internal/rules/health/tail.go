@@ -61,7 +61,7 @@ type Promptness struct {
 	Slow bool
 }
 
-// Outpaces reports whether a lease on a slow node would be clearly better off with p, which adds detour to each of its requests.
+// Outpaces reports whether a lease would be better off with p than on a slower node, though p adds detour to each of its requests.
 func (p Promptness) Outpaces(slow Promptness, detour time.Duration) bool {
 	return slow.Tail > limitBeside(p.Tail, true)+detour
 }
@@ -83,7 +83,7 @@ type Field struct {
 	Detour time.Duration
 }
 
-// outpaces reports whether a node with the given tail is clearly slower than most of its region, and among the slowest
+// outpaces reports whether a node with the given tail is clearly slower than half of its region, and among the slowest
 // third there. Past that third, its leases would have to leave the region, and it must be slow enough to pay for that.
 func (f Field) outpaces(tail time.Duration, wasSlow bool) bool {
 	slower := 0
@@ -92,14 +92,15 @@ func (f Field) outpaces(tail time.Duration, wasSlow bool) bool {
 			slower++
 		}
 	}
-	return slower < (len(f.Home)+2)/3 && tail > limitBeside(median(f.Home), wasSlow) ||
-		len(f.Abroad) > 0 && tail > limitBeside(median(slices.Concat(f.Home, f.Abroad)), wasSlow)+f.Detour
+	all := slices.Concat(f.Home, f.Abroad)
+	return slower < (len(f.Home)+2)/3 && tail > limitBeside(nth(f.Home, (len(f.Home)-1)/2), wasSlow) ||
+		len(f.Abroad) > 0 && tail > limitBeside(nth(all, len(all)/2), wasSlow)+f.Detour
 }
 
-// median returns the greater of two that are in the middle. It reorders tails.
-func median(tails []time.Duration) time.Duration {
+// nth returns the tail that has n before it, once it has sorted them.
+func nth(tails []time.Duration, n int) time.Duration {
 	slices.Sort(tails)
-	return tails[len(tails)/2]
+	return tails[n]
 }
 
 // Slowness is a node's verdict on its own tail.

@@ -61,6 +61,7 @@ func TestWhichNodesAreSlow(t *testing.T) {
 		{"twice its neighbours and the margin", 30 * ms, tails(5, 5, 5, 5), quickAbroad, false},
 		{"more than that", 31 * ms, tails(5, 5, 5, 5), quickAbroad, true},
 		{"the second slowest of five", 31 * ms, tails(5, 5, 5, 99), quickAbroad, true},
+		{"the slowest of three that lag", 31 * ms, tails(5, 5, 20, 20), quickAbroad, true},
 		{"the third slowest of seven", 31 * ms, tails(5, 5, 5, 5, 99, 99), quickAbroad, false},
 		{"which is slow enough for its leases to go abroad", 61 * ms, tails(5, 5, 5, 5, 99, 99), quickAbroad, true},
 		{"its whole region is a little slow", 60 * ms, tails(60, 60, 60, 60), quickAbroad, false},
