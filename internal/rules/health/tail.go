@@ -13,6 +13,9 @@ const (
 	probeSpan, probeSpans = time.Second, 3
 	// One node is clearly slower than another once its tail is over twice the other's, plus slowMargin.
 	slowMargin = 20 * time.Millisecond
+	// A round trip to another region counts detourWeight times, since every request pays for it and only some for a tail.
+	// A slow disk delays no read at all.
+	detourWeight = 3
 	// untoldTail stands for that of a node which reports none, as those of release 0.4 do not.
 	// Beside them, only a node with a tail of over 120 ms is slow.
 	untoldTail = 50 * time.Millisecond
@@ -63,7 +66,7 @@ type Promptness struct {
 
 // Outpaces reports whether a lease would be better off with p than on a slower node, though p adds detour to each of its requests.
 func (p Promptness) Outpaces(slow Promptness, detour time.Duration) bool {
-	return slow.Tail > limitBeside(p.Tail, true)+detour
+	return slow.Tail > limitBeside(p.Tail, true)+detourWeight*detour
 }
 
 // limitBeside returns the longest tail that is not clearly slower than the given one. Half of the difference keeps
@@ -94,7 +97,7 @@ func (f Field) outpaces(tail time.Duration, wasSlow bool) bool {
 	}
 	all := slices.Concat(f.Home, f.Abroad)
 	return slower < (len(f.Home)+2)/3 && tail > limitBeside(nth(f.Home, (len(f.Home)-1)/2), wasSlow) ||
-		len(f.Abroad) > 0 && tail > limitBeside(nth(all, len(all)/2), wasSlow)+f.Detour
+		len(f.Abroad) > 0 && tail > limitBeside(nth(all, len(all)/2), wasSlow)+detourWeight*f.Detour
 }
 
 // nth returns the tail that has n before it, once it has sorted them.

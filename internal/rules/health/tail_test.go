@@ -63,11 +63,11 @@ func TestWhichNodesAreSlow(t *testing.T) {
 		{"the second slowest of five", 31 * ms, tails(5, 5, 5, 99), quickAbroad, true},
 		{"the slowest of three that lag", 31 * ms, tails(5, 5, 20, 20), quickAbroad, true},
 		{"the third slowest of seven", 31 * ms, tails(5, 5, 5, 5, 99, 99), quickAbroad, false},
-		{"which is slow enough for its leases to go abroad", 61 * ms, tails(5, 5, 5, 5, 99, 99), quickAbroad, true},
-		{"its whole region is a little slow", 60 * ms, tails(60, 60, 60, 60), quickAbroad, false},
+		{"which is slow enough for its leases to go abroad", 121 * ms, tails(5, 5, 5, 5, 199, 199), quickAbroad, true},
+		{"its whole region is slow, and still nearer", 120 * ms, tails(120, 120, 120, 120), quickAbroad, false},
 		{"its whole region is very slow", 400 * ms, tails(400, 400, 400, 400), quickAbroad, true},
 		{"so are most others", 400 * ms, tails(400), tails(400, 5, 5), false},
-		{"it is alone in its region", 61 * ms, nil, tails(5, 5), true},
+		{"it is alone in its region", 121 * ms, nil, tails(5, 5), true},
 		{"it has no peers", time.Second, nil, nil, false},
 	} {
 		var s Slowness

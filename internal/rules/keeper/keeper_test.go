@@ -178,8 +178,8 @@ func TestSlowHolder(t *testing.T) {
 	checkDecisions(t, 1, 1, []decisionCase{
 		{"it looks idle, and still gives the lease to its neighbour", slow(18*ms, func(*scene) {}), Move, Shedding, 2},
 		{"unless that is not clearly quicker", slow(17*ms, func(*scene) {}), Wait, AtHome, 0},
-		{"or is full", slow(47*ms, neighbourIsFull), Wait, AtHome, 0},
-		{"a longer tail pays for the way to the next region", slow(48*ms, neighbourIsFull), Move, Shedding, 3},
+		{"or is full", slow(107*ms, neighbourIsFull), Wait, AtHome, 0},
+		{"a longer tail pays for the way to the next region", slow(108*ms, neighbourIsFull), Move, Shedding, 3},
 		{"nobody has room", slow(time.Second, func(s *scene) { s.load(1, 300, 9000, 9000, 9000, 9000) }), Wait, AtHome, 0},
 		{"every majority has a slow disk", slow(time.Second, func(s *scene) { s.Pace = time.Second }), Wait, AtHome, 0},
 		{"its own lag makes a willing neighbour seem slow", slow(50*ms, func(s *scene) {
