@@ -24,12 +24,14 @@ These moves change the figures that called for them, so a learner cannot be judg
 
 ## Results
 
-One run each, on 18 processes.
+On 18 processes, in two runs for load and one for bytes.
 
 | | Before | Now | Even |
 |---|---|---|---|
-| The busy merchants on east's two busiest nodes | 100% | 39% | 33% |
+| The busy merchants on east's two busiest nodes | 100% | 39% and 44% | 33% |
 | The fullest node's share of the new data | 2.4 to 2.9 | 1.12 | 1 |
+
+The second run for load lasted 180 s. Its six half minutes had 1, 11, 44, 16, 4 and 3 moves, so it had nearly come to rest, and was not seen to.
 
 The model in `weight_test.go` has 90 nodes and 3,000 empty ranges, and adds a whole span at once, with exact figures for every decision.
 
