@@ -27,6 +27,7 @@ func AddUp(scan Scan, span keys.Span, through int64) (sums []*api.AccountSum, re
 		}
 		first, next, err := a.next(rest)
 		if err == nil && first.stem != nil {
+			first.cut = !span.ContainsBefore(next)
 			err = a.count(&first)
 		}
 		if err != nil {
@@ -65,6 +66,8 @@ type firstKeys struct {
 	currency string
 	head     [HeadFields]int64
 	hasHead  bool
+	// cut means that the span ends among the account's keys. The caller may have no right to the others.
+	cut bool
 }
 
 // next reads up to the end of the first account or archive in span, or of the first few of other programs'
@@ -111,7 +114,11 @@ func (a *adder) count(first *firstKeys) error {
 	}
 	number, _ := ParseNumber(first.stem[digits:]) // Place has checked it.
 	s.Numbers, s.Seqs = append(s.Numbers, uint32(number)), append(s.Seqs, first.head[SeqField])
-	if !first.hasHead {
+	switch {
+	case first.cut:
+		s.Damage = "the scan has only some of its keys"
+		return nil
+	case !first.hasHead:
 		s.Damage = "its balance is missing, or cannot be read"
 		return nil
 	}

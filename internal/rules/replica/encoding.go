@@ -210,6 +210,8 @@ func KindOf(data []byte) Kind {
 			fields = 2
 		case markPrefix | format2:
 			fields = 1
+		case booksPrefix | format2:
+			r.Bytes()
 		case redatesPrefix | format2:
 		default:
 			return unlogged(kind &^ format2)

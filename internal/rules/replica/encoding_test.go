@@ -10,6 +10,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/internal/rules/lease"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 )
@@ -25,6 +26,7 @@ var commands = []Command{
 	{Kind: Write, Sequence: 3, Data: []byte("effects"), Revision: 9, Time: 1 << 50, Parts: 2},
 	{Kind: Write, Sequence: 3, Data: []byte("effects"), Time: 1, Loss: &LossChange{Span: keys.Span{Start: []byte("c"), End: []byte("d")}}},
 	{Kind: Write, Sequence: 3, Data: []byte("effects"), Time: 1, Mark: 1 << 60, Loss: &LossChange{Span: keys.Span{Start: []byte("c"), End: []byte("d")}}},
+	{Kind: Write, Sequence: 3, Time: 1, Import: true, Books: &account.Books{Revision: 9, Closed: 20_000, Zone: "Europe/Berlin", Strict: true}},
 	{Kind: Resize, Sequence: 3, Data: []byte("m"), Growth: -40},
 	{Kind: Outbid, Sequence: 3, Generation: 9},
 	{Kind: Prove, Sequence: 3, Names: []proof.Name{{Replica: 2, Incarnation: 1 << 63}, {Replica: 4, Incarnation: 6}}},
@@ -87,7 +89,7 @@ func FuzzProgress(f *testing.F) {
 	}
 	named := present()
 	named.Roll = proof.Roll{Strict: true}.With([]proof.Name{{Replica: 2, Incarnation: 6}}, named.Desc)
-	for _, s := range []State{{Applied: Origin}, present(), named, {Lease: held.Release(2), Mark: -1, Unmeasured: true}, {Lost: keys.NewSet(named.Desc.Span)}} {
+	for _, s := range []State{{Applied: Origin}, present(), named, {Lease: held.Release(2), Mark: -1, Unmeasured: true}, {Lost: keys.NewSet(named.Desc.Span)}, {Books: &account.Books{Revision: 9, Closed: 1, Zone: "UTC", Strict: true}}} {
 		check(f, s)
 		f.Add(s.AppendProgress(nil))
 	}
