@@ -78,5 +78,15 @@ The wrong guess was that CPU kept one account from 50,000 posts a second. On 32 
 
 In three alternating runs of 20 s at 50,000 a second, the group ended with 302,000 to 468,000 entries before, and 122,000 to 176,000 after. That build still had the short pause and the lower bound, which made posts wait 2 s in two runs.
 
+**Over a minute the final build misses 50,000 a second.** These are three runs on 32 cores, with a write buffer of 512 MiB. Each account added up afterwards.
+
+| Seconds of CPU that the host withheld | Posts a second | The worst 5 s | Most entries in the group | Worst wait |
+|---|---|---|---|---|
+| 1 | 49,000 | 39,000 | 382,000 | 2.0 s |
+| 20 | 46,000 | 33,000 | 416,000 | 2.4 s |
+| 70 | 41,000 | 18,000 | 461,000 | 4.1 s |
+
+So the group is bounded, at about 130 MB, by making posts wait. The quietest run had under 240,000 entries for 45 s and then grew. What the sweep waits for then was not profiled. The splits of the archive's ranges, and deleting entries one part at a time, are the first suspects.
+
 **Archiving is no cheaper.** A post to that account costs the nodes 90 to 150 µs, against about 40 with no archive. Each entry is six writes of a key on each replica: two to post, two to copy and two to delete.
 Storing archived entries in blocks, and deleting them by one span, would save two of the six. That changes the format and what feeds see, and was not built. The IDs' two would remain.

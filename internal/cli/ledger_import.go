@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -73,7 +74,7 @@ A statement's legs are never posted. Repeat their transfers and captures first.`
 				books: books, batches: newBatcher(books), accounts: file.Accounts, payments: file.Payments, statement: file.Statement,
 				currencies: map[ledger.Merchant]string{}, result: importResult{Refused: []refusedRow{}},
 			}
-			status := func() string { return fmt.Sprintf("posted %d of %s", run.answered(), count(file.RowCount, "row")) }
+			status := func() string { return run.status(file.RowCount) }
 			result, err := meanwhile(cmd, status, func() (importResult, error) { return run.all(cmd.Context()) })
 			if err != nil {
 				return err
@@ -139,16 +140,22 @@ type importRun struct {
 	statement bool
 	calendar  importCalendar
 
+	// checked counts the accounts whose states have been asked for.
+	checked atomic.Int64
+
 	mu sync.Mutex
 	// currencies has each account's, if the file has payments.
 	currencies map[ledger.Merchant]string
 	result     importResult
 }
 
-func (r *importRun) answered() int {
+func (r *importRun) status(rows int) string {
+	if checked := int(r.checked.Load()); checked < len(r.accounts) {
+		return fmt.Sprintf("checked %d of %s", checked, count(len(r.accounts), "account"))
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.result.Posted + r.result.Repeated + len(r.result.Refused)
+	return fmt.Sprintf("posted %d of %s", r.result.Posted+r.result.Repeated+len(r.result.Refused), count(rows, "row"))
 }
 
 func (r *importRun) all(ctx context.Context) (importResult, error) {
@@ -198,6 +205,7 @@ func (r *importRun) checkAccounts(ctx context.Context) error {
 				&api.BatchCall{Call: &api.BatchCall_PostAll{PostAll: &api.PostAllRequest{Merchant: m}}}) // This only tries the right to post.
 		}
 		answers, failures := r.batches.call(ctx, calls)
+		r.checked.Add(int64(len(accounts)))
 		for i, account := range accounts {
 			switch state, err := answers[2*i].GetGetAccount(), cmp.Or(failures[2*i], failures[2*i+1]); {
 			case ledgerErrorName(err) != "":
