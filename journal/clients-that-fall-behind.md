@@ -43,6 +43,11 @@ At 23,000 a second, one run of the old generator stayed 3 s behind and answered 
 **The limit** is about 4 µs. A request brings 4 KB of lists on average, which must be compared and in part decrypted, and needs two lookups and a share of a frame. So we are at five times that.
 With 15 nodes and 14,000 requests a second a request costs 42 to 45 µs, against 46 to 50 before. Over a third of that is system calls and wake-ups for frames of one or two requests, and it shrinks by itself once the cores are full. Nothing else in the profile has over 5%.
 
+## What it costs
+
+A started call has no goroutine to see its deadline pass, so only a sweep ends it. In `TestOverload`, on a busy machine, calls with a timeout of 3 s ended after up to 4.2 s, or 5.8 with a client that keeps no window. That was not traced.
+The likely cause is that a sweep takes the lock for only a third of the time, and looks at the wheel only when it begins a pass.
+
 ## What failed
 
 **Starting requests on half of the cores.** It left one goroutine to a generator with two. On a quiet machine with 32 cores, at 64,000 a second, that used 1.2 to 1.5 cores and stayed behind in two runs of three, in which the host withheld much CPU. The old generator recovered in two of its three.
