@@ -72,7 +72,7 @@ A request ID is still stored when the record could not answer the retry:
 - It is a hold, which may have ended by then.
 - The account has an archive or will soon, since an archived record has no writer. That is 61% of the posts of `day` on a full cluster, so **bulk archiving should carry the writer along**.
 
-The gap that is left: a small account is archived by hand, or restored, between a lost answer and its retry. The receipt is then right, and says `Repeat`.
+The gap that is left: a small account is archived by hand, or restored, between a lost answer and its retry. The receipt is then right, and says `Repeat`. [That has been closed](typed-legs.md#two-gaps-of-posts-with-no-request-id).
 
 ## Failing over in the middle of a transfer
 
