@@ -50,7 +50,7 @@ var plantedBugs = []struct{ name, file, right, wrong, caught string }{
 	{"a leg's floor is not escrowed", "rules/txn/prepare.go", "case len(open) == 0:", "case true:", byLegs},
 	{"a leg does not lock its ID", "rules/account/outline.go", "\to.put(id)\n", "", byLegs},
 	{"a capture does not lock its hold", "rules/account/outline.go", "case terms.GetHeld() > 0:\n\t\to.put(o.withID(OpenHolds, leg.Hold), o.due(terms.ExpiresUnixMilli, leg.Hold))", "case terms.GetHeld() > 0:", byLegs},
-	{"a read passes a resolution that has not applied", "rules/txn/queue.go", " || c.reads && c.ExcludedByAny(q.Unapplied)", "", byLocks},
+	{"a read passes a resolution that has not applied", "rules/txn/queue.go", "c.reads && (!c.shares || q.exclusive > 0)", "false", byLocks},
 	{"a read does not look again", "store/participant/read.go", "conflict == nil && l.cameAndWent(r, &claim)", "false", byLocks},
 	{"a prepare passes the queue", "rules/txn/queue.go", "if p.holdsBack(c) &&", "if false &&", byLocks},
 	{"credits always pass a debit", "rules/txn/queue.go", "passes := false", "passes := true", byLocks},

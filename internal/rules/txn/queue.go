@@ -75,7 +75,7 @@ func (c *Claim) covers(group []byte) bool {
 
 // excludedBy reports whether the request cannot run at all while the given part is open.
 func (c *Claim) excludedBy(r *Record) bool {
-	return (r.locked() || r.Restored || !c.shares) && c.covers(r.Group)
+	return (r.exclusive() || !c.shares) && c.covers(r.Group)
 }
 
 // ExcludedByAny reports whether one of the given parts would keep the request out.
@@ -127,6 +127,9 @@ type Queue[T any] struct {
 	// Unapplied has the parts whose resolutions have been evaluated and have yet to apply.
 	// A write is evaluated over those resolutions, but a read would miss them.
 	Unapplied []*Record
+	// exclusive counts those that keep out even a request which overtakes. A busy account has a thousand others,
+	// and as many reads as transfers.
+	exclusive int
 	// Stuck has, by group, each part that has been the first of its group's open parts for as long as a request
 	// may wait, as when another of its ranges is down. It may still have some that have since ended.
 	Stuck map[string]*Record
@@ -141,7 +144,7 @@ func (q *Queue[T]) Places() []*Place[T] { return q.places }
 // It must not pass for longer: a debit is refused only once the open credits could not fund it, so a stream of them would
 // leave it undecided. The debit wounds those that have passed it when it is next tried, so no circle of waiting lasts.
 func (q *Queue[T]) Blocks(t *Table, c *Claim) bool {
-	if t.excludes(c) || c.reads && c.ExcludedByAny(q.Unapplied) {
+	if t.excludes(c) || c.reads && (!c.shares || q.exclusive > 0) && c.ExcludedByAny(q.Unapplied) {
 		return true
 	}
 	passes := false
@@ -199,11 +202,23 @@ func (q *Queue[T]) Leave(p *Place[T]) {
 
 // Resolved notes that an open part's resolution has been evaluated.
 func (q *Queue[T]) Resolved(r *Record) {
-	q.Unapplied = append(q.Unapplied, r)
+	if q.Unapplied = append(q.Unapplied, r); r.exclusive() {
+		q.exclusive++
+	}
 	for _, p := range q.places {
 		p.Contended = p.Contended && !p.covers(r.Group)
 		p.Passed = p.Passed || p.Awake && p.excludedBy(r)
 	}
+}
+
+// Applied notes that the first n of those resolutions have applied.
+func (q *Queue[T]) Applied(n int) {
+	for _, r := range q.Unapplied[:n] {
+		if r.exclusive() {
+			q.exclusive--
+		}
+	}
+	q.Unapplied = slices.Delete(q.Unapplied, 0, n)
 }
 
 // Wake marks and returns the sleeping requests that are now worth trying again.

@@ -118,6 +118,9 @@ func (r *Record) BatchOn(day int64) *api.Batch {
 // locked reports whether an open part has its group to itself.
 func (r *Record) locked() bool { return r.footprint == nil }
 
+// exclusive reports whether an open part lets nothing overtake it.
+func (r *Record) exclusive() bool { return r.locked() || r.Restored }
+
 // Request returns the request that takes a step of the transaction with the given ID.
 func Request(id ID, step *api.Step) *api.Request {
 	room := &struct {

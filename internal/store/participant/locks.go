@@ -77,7 +77,8 @@ func (l *Locks) Stored(number uint64) {
 	}
 	l.released = append(l.released, l.queue.Unapplied[:n]...)
 	l.released = l.released[max(len(l.released)-keptReleases, 0):]
-	l.resolvedBy, l.queue.Unapplied = slices.Delete(l.resolvedBy, 0, n), slices.Delete(l.queue.Unapplied, 0, n)
+	l.resolvedBy = slices.Delete(l.resolvedBy, 0, n)
+	l.queue.Applied(n)
 	l.releases.Add(uint64(n))
 	l.wakeAndUnlock()
 }
