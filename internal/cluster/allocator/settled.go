@@ -20,18 +20,19 @@ type kind struct {
 	policy            *string
 	size, load        int
 	forLoad, forBytes bool
+	// short is set if it is short of a voter, and so may rest for that reason alone.
+	short bool
 }
 
 // plan is planMove for a range that no job has.
 func (s settled) plan(r *stats.Report, c *cluster, f *flow) plan {
-	// A range that is short of a voter may rest for that reason alone.
-	if len(r.Desc.Replicas) != placement.Replicas || midMove(r.Desc) || r.Desc.System() || spareVoters(r) < placement.Replicas/2 {
+	if len(r.Desc.Replicas) != placement.Replicas || midMove(r.Desc) || r.Desc.System() {
 		return planMove(r, c, f, waited{})
 	}
 	subject := c.subject(r)
 	k := kind{
 		size: magnitude(r.Size, c.limits.Bytes), load: magnitude(int64(r.Load), int64(c.limits.Load)),
-		forLoad: subject.ForLoad, forBytes: subject.ForBytes,
+		forLoad: subject.ForLoad, forBytes: subject.ForBytes, short: spareVoters(r) < placement.Replicas/2,
 	}
 	if len(subject.Preferred) > 0 {
 		k.policy = &subject.Preferred[0]
