@@ -65,3 +65,20 @@ func TestRenewalsThatAPauseHasBunchedSpreadOutAgain(t *testing.T) {
 		t.Error("the pause cost leases, so their acquisitions have spread them")
 	}
 }
+
+func TestANodeThatTicksInEveryTurnStillSendsItsFrames(t *testing.T) {
+	const ticks = 20
+	c, holder := newCluster(t, voters(3)...)
+	c.advance(time.Second)
+	follower := c.other(holder)
+	before := follower.loop.Counters.Frames
+	for range ticks {
+		c.holdUp(health.Tick)
+		if _, err := follower.Turn(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if sent := follower.loop.Counters.Frames - before; sent < ticks {
+		t.Errorf("it sent its two peers %d frames in %d ticks", sent, ticks)
+	}
+}
