@@ -156,4 +156,4 @@ A later independent test, by a model, repeated that case with 600 ranges, on fiv
 A new cluster took at most 8.8 s in six trials, and 0.3 went over in one of three. The cause was not traced, and no fix was tried.
 
 The simulation misses the limit at the final version too. With four seeds each and turns up to 50 ms late, the longest gap was 1.5 s. With 100 ms one seed had 13 s, with 200 ms three had over 10 s, and with 400 ms all had a range with no lease for the 20 s that were watched.
-That is `starved-failover-is-late`. `TestStarvedNodesFailOverInTime` shows it, and fails outright on a miss at 50 ms.
+That is `starved-failover-is-late`. [Two of its causes](late-ticks-send-no-frames.md) have since been fixed.

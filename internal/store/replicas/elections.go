@@ -174,8 +174,12 @@ func (r *Election) farthestTrip() (longest time.Duration) {
 	return longest
 }
 
-// usualSync stands for the voters' syncs, which they report only once they are slow.
-func (r *Election) usualSync() time.Duration { return r.set.Peers.Self.Disk.Usual() }
+// usualSync stands for the voters' syncs, with their waits for a core. A candidate that tried again before
+// its votes could be back would end its own election, and on starved nodes would do so every time.
+func (r *Election) usualSync() time.Duration {
+	me := &r.set.Peers.Self
+	return max(me.Disk.Usual(), me.Slowness.Promptness().Tail)
+}
 
 // HoldBack gives an election that is under way time to finish.
 func (r *Election) HoldBack() {

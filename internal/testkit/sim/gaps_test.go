@@ -135,8 +135,8 @@ func TestStarvedNodesFailOverInTime(t *testing.T) {
 		}
 		return err
 	}
-	known.Failure(t, "starved-failover-is-late", late("200ms"))
-	if err := late("50ms"); err != nil {
+	known.Failure(t, "starved-failover-is-late", late("400ms"))
+	if err := errors.Join(late("50ms"), late("200ms")); err != nil {
 		t.Error(err)
 	}
 }
