@@ -21,7 +21,7 @@ func (m *member) newTransactionDriver() *transact.Driver {
 		}
 	}
 	rangeOf := func(group []byte) []byte { return m.router.RangeStart(group) }
-	return transact.New(transact.Config{Send: m.sendStep, RangeOf: rangeOf, Now: m.sampled().Now, Logger: m.log})
+	return transact.New(transact.Config{Send: m.sendStep, RangeOf: rangeOf, Now: m.sampled().Now, KnowsTime: m.store.Peers.KnowsTime, Logger: m.log})
 }
 
 func (m *member) sendStep(req *api.Request, done func(*api.Response)) {

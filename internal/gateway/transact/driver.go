@@ -31,9 +31,10 @@ type Config struct {
 	Send func(req *api.Request, done func(*api.Response))
 	// RangeOf returns a name that a key group shares with the others of its range. If it is nil, each group stands alone.
 	RangeOf func(group []byte) []byte
-	// Now returns the cluster's time.
-	Now    func() clock.Wall
-	Logger *slog.Logger
+	// Now returns the cluster's time. It is only this machine's while KnowsTime reports false.
+	Now       func() clock.Wall
+	KnowsTime func() bool
+	Logger    *slog.Logger
 }
 
 // Counters tell what a driver has done since its node started.
@@ -91,7 +92,7 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 	for i, part := range given.Parts {
 		t.Parts[i] = batch.CopyPart(part)
 	}
-	content, _ := t.MarshalVT() // It fails only for lack of room.
+	content, _ := t.MarshalVT()   // It fails only for lack of room.
 	groups, _ := batch.Groups(&t) // It has passed the check.
 	who := identity{txn.IDOf(req.Id), xxhash.Sum64(content)}
 	if d.join(who, req, done) {
@@ -150,6 +151,9 @@ func (d *Driver) check(req *api.Request) *api.Error {
 		return &api.Error{Code: api.Code_CODE_INVALID, Message: err.Error()}
 	case req.Id == nil:
 		return &api.Error{Code: api.Code_CODE_INVALID, Message: "a transaction needs a request ID, so that a retry applies once"}
+	case (req.Id.UnixMilli < now-lifetime || req.Id.UnixMilli > now+lifetime) && !d.cfg.KnowsTime():
+		// The fault may be this node's, and the caller would go on to make its IDs from the wrong time.
+		return &api.Error{Code: api.Code_CODE_UNAVAILABLE, Message: "the request ID is far from this node's time, which it has yet to check against its peers'"}
 	case req.Id.UnixMilli < now-lifetime:
 		return &api.Error{Code: api.Code_CODE_ID_TOO_OLD, IdUnixMilli: now, Message: fmt.Sprintf(
 			"the request ID is over %v old, and may no longer be remembered: an earlier attempt may have applied", batch.IDLifetime)}

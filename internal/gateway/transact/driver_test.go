@@ -166,3 +166,23 @@ func TestOnlyATransactionThatWritesFollowsItsCallersTimestamp(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyANodeThatKnowsTheTimeBlamesAnID(t *testing.T) {
+	for _, c := range []struct {
+		off       time.Duration
+		knowsTime bool
+		want      api.Code
+	}{
+		{3 * time.Hour, true, api.Code_CODE_ID_TOO_OLD},
+		{-3 * time.Hour, true, api.Code_CODE_INVALID},
+		{3 * time.Hour, false, api.Code_CODE_UNAVAILABLE},
+		{-3 * time.Hour, false, api.Code_CODE_UNAVAILABLE},
+	} {
+		s := begin(t, false, 0)
+		s.now, s.cfg.KnowsTime = s.now.Add(c.off), func() bool { return c.knowsTime }
+		s.submit()
+		if got := s.outcome.GetError(); got.GetCode() != c.want || (got.IdUnixMilli != 0) != c.knowsTime {
+			t.Errorf("%+v: the answer is %v", c, got)
+		}
+	}
+}

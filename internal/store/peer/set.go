@@ -54,6 +54,7 @@ type Published struct {
 	HeartbeatsWanted chan struct{}
 	// clusterAhead is the cluster's time less this process's monotonic clock.
 	clusterAhead atomic.Int64
+	knowsTime    atomic.Bool
 	// DiskFull means that the loop must admit each write that adds data.
 	DiskFull atomic.Bool
 	// Edition is for the headers of frames. The node sets it.

@@ -24,7 +24,7 @@ func (p *process) startDriver() {
 	}
 	// The operator's directory lags behind splits, as a router's routes do.
 	rangeOf := func(key []byte) []byte { return p.operator.rangeOf(groupAtOrBefore(key)).Span.Start }
-	p.driver = transact.New(transact.Config{Send: send, RangeOf: rangeOf, Now: p.store.Server.Now, Logger: slog.New(logHandler{p.machine})})
+	p.driver = transact.New(transact.Config{Send: send, RangeOf: rangeOf, Now: p.store.Server.Now, KnowsTime: p.store.Peers.KnowsTime, Logger: slog.New(logHandler{p.machine})})
 	p.store.Server.Locks.Finish = func(record *txn.Record) {
 		p.tally.Adoptions++
 		p.driver.Finish(record)
