@@ -15,13 +15,11 @@ Nothing about the product changed for those rows. Their tests used to log the be
 | `clocks-err-unwatched` | [The marks are those of right clocks](bugs/a-cut-before-a-leap-was-late.md). Nodes could log their own leaps, but not those of a time when they were down |
 | `unrecorded-expiry` | [A read that stores nothing leaves no trace](bugs/an-expired-hold-opens-again.md) |
 | `writer-moves-commit-times` | [An honest timestamp can lead by as much](bugs/a-reader-moved-commit-times.md). Seals would tell them apart, but callers of gRPC and of 0.4 send none |
-| `marks-trail-a-resume` | [A mark vouches for all that came before it](bugs/marks-trail-a-resume.md) |
 | `lone-delete-stops-partway` | [Callers that want steps send the same bytes](bugs/lone-range-delete-half-done.md), as the API's reference told them to |
 | `etcd-repeats-apply-twice` | [A repeat and a new write are the same bytes](bugs/etcd3-repeats-writes.md) |
 | `deadline-loses-deleted-values` | [The caller has gone, and the API has no way to ask again](bugs/etcd-drain-loses-values.md) |
 | `resumed-watch-delays-the-next` | [The answer needs the range, and the client sends nothing until it has it](bugs/watches-missed-events.md) |
 | `revoked-node-key`, `clients-know-no-revocations`, `restore-readmits-keys`, `caller-buries-its-delete` | [Somebody must decide without the news, or the log is bounded](bugs/what-a-revocation-cannot-reach.md) |
-| `slow-callers-hold-memory`, `slow-feeds-fill-a-share` | A bounded memory can be filled, and [gRPC gives a message back only with its connection](bugs/slow-feeds-ended-prompt-ones.md). See below |
 
 ## Two more designs, weighed on paper
 
@@ -34,3 +32,5 @@ But a new caller is not known to be prompt until it has been given room, and a c
 ## What is still a known issue
 
 Rows that have a design stay in the list, however costly it is. Among them are `history-stays-behind`, `list-across-busy-ranges`, `watch-from-a-wide-list` and `backup-waits-out-an-outage`.
+
+`marks-trail-a-resume`, `slow-callers-hold-memory` and `slow-feeds-fill-a-share` were moved too, and a review moved them back. An index of the history would shorten the first, and shares of memory for each certificate would confine the others, so nothing shows that no design can remove them.

@@ -160,7 +160,7 @@ func TestAPromptFeedKeepsUpBesideAsManySlowOnesAsItsCallerMayHave(t *testing.T) 
 			t.Error(err)
 		}
 	}
-	known.Limit(t, "slow-feeds-fill-a-share", besideSlowFeeds(t, 2<<20))
+	known.Failure(t, "slow-feeds-fill-a-share", besideSlowFeeds(t, 2<<20))
 }
 
 func TestStoppedFeedsGiveUpWideWindowsOnlyWhenOthersNeedThem(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
-func TestOnlyCallersThatHaveStalledGiveWayToAPromptOne(t *testing.T) {
+func TestSlowCallersLeaveRoomForAPromptOne(t *testing.T) {
 	// Three callers take all that they may, and then move so many bytes a second.
 	awaitBeside := func(perSecond int64) (err error) {
 		synctest.Test(t, func(t *testing.T) {
@@ -26,7 +26,7 @@ func TestOnlyCallersThatHaveStalledGiveWayToAPromptOne(t *testing.T) {
 		})
 		return err
 	}
-	known.Limit(t, "slow-callers-hold-memory", awaitBeside(32<<10))
+	known.Failure(t, "slow-callers-hold-memory", awaitBeside(32<<10))
 	if err := awaitBeside(1 << 10); err != nil {
 		t.Errorf("beside callers that have all but stalled: %v", err)
 	}

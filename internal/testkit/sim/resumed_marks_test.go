@@ -11,7 +11,7 @@ import (
 )
 
 // A mark vouches for every change before it, so a feed must first deliver all that its consumer has missed.
-func TestTheMarksOfAResumedFeedTrailUntilItHasCaughtUp(t *testing.T) {
+func TestTheMarksOfAResumedFeedAreNearThePresent(t *testing.T) {
 	t.Parallel()
 	s := &script{world: newWorld(*firstSeed), names: make(map[string]*machine)}
 	defer s.close()
@@ -28,5 +28,5 @@ func TestTheMarksOfAResumedFeedTrailUntilItHasCaughtUp(t *testing.T) {
 	}); v != nil {
 		t.Fatal(v.what)
 	}
-	known.Limit(t, "marks-trail-a-resume", bug)
+	known.Failure(t, "marks-trail-a-resume", bug)
 }
