@@ -124,12 +124,14 @@ func (o *outbox) awaitRoom() bool {
 	return o.closed == nil
 }
 
-// next waits for some answers. Once every call has had its answer, or ctx has ended, it returns why the outbox was closed.
+// next waits for some answers. It fails when ctx ends, and with why the outbox was closed once every call has had its answer.
 func (o *outbox) next(ctx context.Context) ([]*api.BatchAnswer, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for len(o.ready) == 0 {
-		if o.closed != nil && (o.owed == 0 || ctx.Err() != nil) {
+		if ctx.Err() != nil {
+			return nil, context.Cause(ctx)
+		} else if o.closed != nil && o.owed == 0 {
 			return nil, o.closed
 		}
 		o.changed.Wait()

@@ -78,3 +78,20 @@ func TestAStreamReadsNoFurtherThanItsCallerDoes(t *testing.T) {
 		})
 	}
 }
+
+func TestAStreamThatOwesAnswersDoesNotEndWell(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New("", func(context.Context, *api.Request) (*api.Response, error) {
+			<-t.Context().Done()
+			return nil, context.Canceled
+		}, nil)
+		ctx, leave := context.WithCancel(context.Background())
+		ended := make(chan error)
+		go func() { ended <- s.BatchStream(&eagerCaller{ctx: ctx, left: 1}) }()
+		synctest.Wait()
+		leave()
+		if err := <-ended; !errors.Is(err, context.Canceled) {
+			t.Errorf("a stream that has answered nothing ended with %v", err)
+		}
+	})
+}
