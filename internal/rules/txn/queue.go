@@ -218,7 +218,8 @@ func (q *Queue[T]) Applied(n int) {
 			q.exclusive--
 		}
 	}
-	q.Unapplied = slices.Delete(q.Unapplied, 0, n)
+	clear(q.Unapplied[:n])
+	q.Unapplied = q.Unapplied[n:]
 }
 
 // Wake marks and returns the sleeping requests that are now worth trying again.

@@ -87,7 +87,7 @@ func (t *Table) remove(r *Record) {
 	delete(t.records, recordKey{group, r.ID})
 	if r.Open() {
 		at, _ := slices.BinarySearch(t.openSince, r.Time)
-		t.openSince = slices.Delete(t.openSince, at, at+1)
+		t.openSince = without(t.openSince, at)
 	}
 	switch open := t.open[group]; {
 	case !r.Open():
@@ -95,12 +95,18 @@ func (t *Table) remove(r *Record) {
 		delete(t.open, group)
 		delete(t.crowds, group)
 	default:
-		i := slices.Index(open, r)
-		t.open[group] = slices.Delete(open, i, i+1)
+		t.open[group] = without(open, slices.Index(open, r))
 		if c := t.crowds[group]; c != nil {
 			c.change(r.reach(), -1)
 		}
 	}
+}
+
+// without deletes one item by moving those before it. Parts end roughly in the order in which they came, so few do.
+func without[T any](items []T, i int) []T {
+	copy(items[1:], items[:i])
+	clear(items[:1])
+	return items[1:]
 }
 
 // excludes reports whether some open part keeps out a request with the given claim.

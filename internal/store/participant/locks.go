@@ -77,7 +77,7 @@ func (l *Locks) Stored(number uint64) {
 	}
 	l.released = append(l.released, l.queue.Unapplied[:n]...)
 	l.released = l.released[max(len(l.released)-keptReleases, 0):]
-	l.resolvedBy = slices.Delete(l.resolvedBy, 0, n)
+	l.resolvedBy = l.resolvedBy[n:]
 	l.queue.Applied(n)
 	l.releases.Add(uint64(n))
 	l.wakeAndUnlock()
