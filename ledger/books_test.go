@@ -17,17 +17,11 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
-// idle is the feed of a range in which nothing is in flight.
-type idle struct{}
-
-func (idle) Feed(context.Context, client.Span, client.FeedOptions) iter.Seq2[client.FeedEvent, error] {
-	return func(yield func(client.FeedEvent, error) bool) { yield(client.FeedEvent{Mark: new(client.Mark)}, nil) }
-}
-
 // newBooks returns a range in which shop and payee are open, at 23:00 UTC on today.
 func newBooks(t *testing.T, support api.LedgerSupport) (w *twin, payee Merchant, today Date) {
 	w, payee = newTwin(t, support), Merchant{"west", 7}
-	w.books.feeder, w.server.l.feeder = idle{}, idle{}
+	idle := feedFunc(func() error { return nil })
+	w.books.feeder, w.server.l.feeder = idle, idle
 	for _, m := range []Merchant{shop, payee} {
 		check(t, errorOf(w.books.Open(t.Context(), m, "EUR")))
 	}
@@ -132,6 +126,31 @@ func TestAClosedDayRefusesNewEntriesAndStillAnswersRepeats(t *testing.T) {
 		wantBalanceAt(t, l, shop, today, 64)
 		if sums, err := l.TrialBalanceAt(ctx, "", today-1); err != nil || fmt.Sprint(sums.Totals) != "map[EUR:100]" || sums.Accounts != 2 {
 			t.Errorf("the trial balance is %+v, %v", sums, err)
+		}
+	}
+}
+
+// feedFunc is the feed of a range in which nothing is in flight. It is called for each first mark.
+type feedFunc func() error
+
+func (f feedFunc) Feed(context.Context, client.Span, client.FeedOptions) iter.Seq2[client.FeedEvent, error] {
+	return func(yield func(client.FeedEvent, error) bool) { yield(client.FeedEvent{Mark: new(client.Mark)}, f()) }
+}
+
+// The mark is what waits for the legs that have voted.
+func TestADayIsNotCalledClosedUntilAMarkHasFollowedEveryRangesTerms(t *testing.T) {
+	w, _, today := newBooks(t, whole)
+	for _, marked := range []error{client.ErrUnavailable, nil} {
+		w.server.l.feeder = feedFunc(func() error {
+			if !w.state.Books.IsClosed(int64(today - 1)) {
+				t.Error("the feed has started before the range has its terms")
+			}
+			return marked
+		})
+		_, err := w.books.ClosePeriod(t.Context(), today-1)
+		books, _ := w.books.Books(t.Context())
+		if closed := books.ClosedThrough != 0; closed != (marked == nil) || errors.Is(err, client.ErrOutcomeUnknown) == closed {
+			t.Errorf("after a feed that gave %v, closing gave %v and left %+v", marked, err, books)
 		}
 	}
 }

@@ -52,6 +52,7 @@ type legsModel struct {
 	parts  map[string][]byte
 	splits []int
 	time   clock.Timestamp
+	books  *account.Books
 	// stepping is the group and the ID of the step that is being taken, and span has the keys of its range.
 	stepping string
 	span     keys.Span
@@ -108,7 +109,7 @@ func (*legsModel) Scan(keys.Span, bool, func([]byte, batch.Record) bool) error {
 func (m *legsModel) Recall() (txn.Memory, error) { return m.memory[m.stepping], nil }
 
 func (m *legsModel) evaluate(b *api.Batch, stage batch.Stage) (*api.Response, *batch.Evaluator) {
-	resp, e := new(api.Response), &batch.Evaluator{UnixMilli: modelUnixMilli, Stage: stage}
+	resp, e := new(api.Response), &batch.Evaluator{UnixMilli: modelUnixMilli, Stage: stage, Books: m.books}
 	check(e.Run(b, m, m.span, 1, resp))
 	return resp, e
 }
