@@ -1161,7 +1161,7 @@ type Import struct {
 	Loss *LossChange `protobuf:"bytes,55,opt,name=loss,proto3" json:"loss,omitempty"`
 	// In place of kvs: the record of one part of a transaction that was unfinished in the backup.
 	Part *PartRecord `protobuf:"bytes,115,opt,name=part,proto3" json:"part,omitempty"`
-	// In place of kvs: the terms of the ledger's books. The result's resume is the end of the range.
+	// In place of kvs: the terms of the ledger's books. The result has the end of the range as its resume, and the range's terms in its reply.
 	Books         *BooksChange `protobuf:"bytes,20,opt,name=books,proto3" json:"books,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -137,6 +138,10 @@ func (r booksRecord) value() []byte {
 	return fmt.Appendf(nil, "%d %d %d %s", r.closing, r.closed, r.strict, r.zone)
 }
 
+func (r booksRecord) terms() *account.Books {
+	return &account.Books{Revision: r.revision, Closed: r.closing, Zone: r.zone, Strict: r.strict != 0}
+}
+
 func (l *Ledger) readBooks(ctx context.Context) (r booksRecord, _ error) {
 	result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.GetWithClock(account.BooksKey)}})
 	if err != nil {
@@ -178,12 +183,8 @@ func (s Server) books(ctx context.Context, call *api.BooksCall) (*api.BooksTerms
 	if err == nil && (call.GetSet() != nil || call.GetClose() != 0) {
 		r, err = s.l.enforce(ctx, r)
 	}
-	today, zoneErr := r.today()
+	today, zoneErr := r.terms().Today(r.unixMilli)
 	return &api.BooksTerms{Closed: r.closed, Zone: r.zone, Strict: r.strict != 0, Today: today}, cmp.Or(err, zoneErr)
-}
-
-func (r booksRecord) today() (int64, error) {
-	return (&account.Books{Closed: r.closing, Zone: r.zone}).Today(r.unixMilli)
 }
 
 // take changes r as call asks.
@@ -200,7 +201,7 @@ func (r *booksRecord) take(call *api.BooksCall) error {
 		}
 	}
 	if last := call.GetClose(); last > r.closing {
-		switch today, err := r.today(); {
+		switch today, err := r.terms().Today(r.unixMilli); {
 		case err != nil:
 			return fmt.Errorf("%w: %w", ErrInvalid, err)
 		case last >= today:
@@ -213,7 +214,7 @@ func (r *booksRecord) take(call *api.BooksCall) error {
 
 // enforce has every range take r's terms, and finishes any close that has begun.
 func (l *Ledger) enforce(ctx context.Context, r booksRecord) (booksRecord, error) {
-	if err := l.spread(ctx, r); err != nil || r.closing == 0 {
+	if _, err := l.spread(ctx, r.terms()); err != nil || r.closing == 0 {
 		return r, afterSomeRanges(err)
 	}
 	// A transfer of a closed day has had every vote before one of those writes, and so commits at an earlier time
@@ -236,30 +237,40 @@ func afterSomeRanges(err error) error {
 	return fmt.Errorf("%w: the change may hold in only some accounts, so repeat it: %w", client.ErrOutcomeUnknown, err)
 }
 
-// spread gives r's terms to every range that can have an account. A range that splits later passes them on.
-func (l *Ledger) spread(ctx context.Context, r booksRecord) error {
-	if r.revision == 0 {
-		return nil
-	}
-	terms := &api.BooksTerms{Revision: r.revision, Closed: r.closing, Zone: r.zone, Strict: r.strict != 0}
-	return l.eachRange(ctx, client.Span{}, func(ctx context.Context, rest client.Span) (string, error) {
-		result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.ChangeBooks(&api.BooksChange{Start: []byte(rest.Start), Terms: terms})}})
+// spread gives terms to every range that can have an account, and returns the latest that any then has.
+// A range that splits later passes them on.
+func (l *Ledger) spread(ctx context.Context, terms *account.Books) (*account.Books, error) {
+	var mu sync.Mutex
+	latest := terms
+	err := l.eachRange(ctx, client.Span{}, func(ctx context.Context, rest client.Span) (string, error) {
+		result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.ChangeBooks(&api.BooksChange{Start: []byte(rest.Start), Terms: terms.Terms()})}})
 		if err != nil {
 			return "", err
 		}
+		mu.Lock()
+		defer mu.Unlock()
+		latest = latest.With(result.Ops[0].Reply.GetBooks())
 		resume := result.Ops[0].Resume
 		if archive, isAccount := account.Place(resume); archive != nil && !isAccount {
 			return client.Prefix(string(archive)).End, nil // One account's archive can fill thousands of ranges.
 		}
 		return string(resume), nil
 	})
+	return latest, err
 }
 
-// SpreadBooks gives the terms of the books to every range. A restore brings back only their record.
+// SpreadBooks gives the terms of the books to every range, since a restore brings back only their record.
+// A recovery may have lost that record, or its latest change, so the ranges also learn from each other.
 func (s Server) SpreadBooks(ctx context.Context) error {
 	r, err := s.l.readBooks(ctx)
-	if err != nil {
+	if !errors.Is(err, client.ErrKeysLost) && (err != nil || r.revision == 0) {
 		return err
 	}
-	return s.l.spread(ctx, r)
+	latest, err := s.l.spread(ctx, r.terms())
+	if err == nil && *latest != *r.terms() {
+		_, err = s.l.spread(ctx, latest)
+	} else if r.revision == 0 && errors.Is(err, client.ErrInvalid) {
+		return nil // The upgrade is not final, so no range has any.
+	}
+	return err
 }

@@ -103,7 +103,8 @@ func TestRangesLearnTheBooksTermsAgainAfterARecoveryAndARestore(t *testing.T) {
 	c.killAll(t, lost...)
 	c.confirmRecovery(t, "--lost", c.lostIDs(t, lost...), "--create-empty")
 	c.within(t, time.Minute, func(context.Context) error {
-		_, err := c.runCLI("lost", "restore", saved, "--confirm")
+		// The record of the books stays lost, so the range that had it must learn from the others.
+		_, err := c.runCLI("lost", "restore", saved, "--from", "a", "--confirm")
 		return err
 	})
 	books := c.ledger(t)

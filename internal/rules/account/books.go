@@ -39,6 +39,11 @@ func (b *Books) With(terms *api.BooksTerms) *Books {
 	return &next
 }
 
+// Terms returns what With takes to bring another copy up to b.
+func (b *Books) Terms() *api.BooksTerms {
+	return &api.BooksTerms{Revision: b.Revision, Closed: b.Closed, Zone: b.Zone, Strict: b.Strict}
+}
+
 // IsClosed reports whether a day has been closed.
 func (b *Books) IsClosed(day int64) bool { return b != nil && day <= b.Closed }
 

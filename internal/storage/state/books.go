@@ -5,6 +5,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/version"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // changeBooks evaluates an import that gives the range the terms of the ledger's books. Every later write is
@@ -15,6 +16,10 @@ func (e *Evaluator) changeBooks(terms *api.BooksTerms, out *Evaluation) {
 		out.Response.Error = &api.Error{Code: api.Code_CODE_INVALID, Message: (&version.TooEarlyError{Feature: version.Books, Active: e.Version.Active()}).Error()}
 		return
 	}
-	out.Command.Books = e.books.With(terms)
-	out.Response.Result = &api.BatchResult{Succeeded: true, Results: []*api.OpResult{{Resume: bytes.Clone(e.desc.Span.End)}}}
+	books := e.books.With(terms)
+	if *books != (account.Books{}) {
+		out.Command.Books = books
+	}
+	result := &api.OpResult{Resume: bytes.Clone(e.desc.Span.End), Reply: &api.LedgerReply{Books: books.Terms()}}
+	out.Response.Result = &api.BatchResult{Succeeded: true, Results: []*api.OpResult{result}}
 }
