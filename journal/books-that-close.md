@@ -56,8 +56,31 @@ The key is changed by a write that overtakes no leg, so a leg need not lock it, 
 A freeze names its turn, which is one more than the count that its caller has read. A node that was paused with an old `unfreeze` then cannot undo a later freeze. Floors need no count, since `open` only raises them.
 Lowering one needs the right to keys. Otherwise the caller that a floor binds could remove it first.
 
+## What it costs
+
+These are the nodes' µs of CPU for each call, from `test/bench/batches` on five nodes of a quiet 32-core machine, in five alternating runs. Floors and freezes came later, and their lookup for each debit was not measured.
+
+| | Before | With dates | Medians |
+|---|---|---|---|
+| A post | 153, 101, 95, 98, 100 | 105, 102, 100, 101, 96 | 100.4 and 100.7 |
+| In batches | 112, 87, 86, 85, 88 | 91, 88, 93, 94, 81 | 87.1 and 90.5 |
+| A transfer | 620, 576, 601, 583, 547 | 594, 601, 568, 604, 583 | 583 and 594 |
+
+Each difference is within the runs' spread, so these do not show that a post in a batch costs under 3% more.
+
+A trial balance took a read for each account, which was 9.5 s for 90,000. A holder now skips from head to head through its range, and returns a total for each currency, with each account's count of entries for the cut.
+A closed day needs no cut, so it reads no later entries from the feed either.
+
+| 900,000 accounts in 12,000 ranges, on six nodes that share four busy cores | Seconds | The nodes' CPU, s |
+|---|---|---|
+| A trial balance | 9.3, 8.9, 8.9, 13.8 | 19.5, 15.2, 14.3, 33.3 |
+| At the day before the running one | 10.9, 9.5, 9.9 | 21.9, 20.0, 20.4 |
+| Closing a period | 5.9, 7.0, 7.3 | 8.2, 10.2, 12.4 |
+
+That is from `test/bench/books`, with two entries in each account, all in memory, and no payments meanwhile. Half of the CPU is the scan, and half of that is Pebble's seeks. On full stores each account will cost a read of the disk.
+
 ## The checks
 
 `closemodel` searches every order of two transfers, a split, late terms and a close, with each clock on either side of midnight. It finds nothing wrong with all the rules, and a short history without each of eight.
 
-`TestTwentyMidnightsUnderTransfersKillsAndSkewEachTotalZeroForGood` steps six nodes to twenty midnights in Berlin, with half of them 250 ms ahead, and kills one at every other. `verify` closes days under the same callers, and checks them again in restored clusters.
+`TestTwentyMidnightsUnderTransfersKillsAndSkewEachTotalZeroForGood` steps six nodes to twenty midnights in Berlin, with half of them 250 ms ahead, and kills one at every other. With each leg dated by its own clock it fails at the first midnight, by 280. It passes if a close waits for no mark, since that window is short, so a unit test has that rule. `verify` closes days under the same callers, and checks them again in restored clusters.

@@ -14,6 +14,8 @@ for its number, its currency and its last entry. The totals are big integers, si
 
 ## Speed
 
+Once the upgrade from 0.4 is final, [holders add up their own ranges](books-that-close.md#what-it-costs), and what follows is used only until then.
+
 Each read is a scan of five keys, which finds the next account, its head and its currency, and the next one skips the rest of that account. A reader hands half of its span to a new one, until there are 512.
 
 **A wrong guess:** I divided spans by the merchant's number within its region. The workload's accounts each have a region of their own, so nothing was divided, and 90,000 accounts had not been added up after nine minutes.
