@@ -66,15 +66,19 @@ It has no recovery and no ageing of IDs, which the older model covers for genera
 
 ## One account
 
-Five nodes shared twelve cores, with the lab's round trips and 100 bytes of data. All accounts were in east, which has two of the nodes, and no range split for load. Each of three runs lasted 14 s, and checked every balance.
+Five nodes with eight threads each shared 26 cores, with the lab's round trips and 100 bytes of data. All accounts were in east, which has two of the nodes. The builds alternated, and every run checked all balances.
+The old one had 2,500 callers for 6 s, and the new one 3,000 for 20 s, or 12 with captures.
 
-| Thousands a second | In the first seconds | Once archiving had begun, by the second | Over the run | p99, ms |
+| | Thousands a second | In the first two seconds | p99, ms | The most entries in the key group |
 |---|---|---|---|---|
-| Transfers to one account, from 2,500 callers | 15 to 16 | 6.4 to 13.4 | 11.7, 11.7, 12.1 | 461, 520, 466 |
-| Holds in one account, each with its capture, from 3,000 | 8.4 to 9.5 | 4.4 to 7.0 | 5.9, 5.7, 6.2 | 794, 919, 762 |
+| Transfers to one account: before | 8.4, 8.8, 8.7 | 7.8 to 9.0 | 3,025, 3,125, 2,987 | |
+| Now | 13.5, 14.3, 13.9 | 19.2 to 20.2 | 492, 455, 456 | 96,000 |
+| Holds in one account, each with its capture: before | 1.8, 1.7, 1.9 | 1.3 to 2.2 | 8,843, 8,728, 8,774 | |
+| Now | 7.2, 6.8, 6.6 | 9.1 to 10.1 | 790, 906, 754 | 45,000 |
 
-**The target of 20,000 is missed.** For transfers the two nodes of east were the limit, since they also drove every transfer and held every payer. For captures it was about the account's pipeline, which is one goroutine.
-A third of its time is lookups, which include those of archiving's deletes. `BenchmarkALegOfABusyAccount` times that goroutine.
+**The target of 20,000 is met only until archiving begins, and never for captures.** With twelve cores and no splits for load, the rates were 11.7 to 12.1 and 5.7 to 6.2 thousand.
+The limit is probably the account's pipeline, which is one goroutine and also takes archiving's deletes. A third of all evaluating is lookups. `BenchmarkALegOfABusyAccount` times that goroutine.
+The next steps would be to write an entry's key without looking it up, to purge IDs without a lookup for each, and the summary above.
 
 Three costs grew with the rate, and were taken out. Each new hold searched the range's writes in flight for expired holds, which was 27% of the holder. Each read went through the resolutions that had yet to apply, and each resolution moved the other open parts.
 A driver may now await 2,048 votes from one group, and not 256, and a group may have 8,192 open parts.
