@@ -28,9 +28,9 @@ const (
 	headFields
 )
 
-// clerk posts and archives for one merchant by docs/formats.md alone, as a
-// client in another language must. It races package ledger under the same IDs, so
-// a step that the page leaves out shows as a double post.
+// clerk posts and archives for one merchant by docs/formats.md alone. It races package
+// ledger under the same IDs, so a step that the page leaves out shows as a double post.
+// Holders refuse its new entries once the upgrade from 0.4 is final, but not its repeats or declines.
 type clerk struct {
 	client *client
 	prefix string       // The page's M.
@@ -150,16 +150,64 @@ func (c *clerk) archive(ctx context.Context) error {
 		return err
 	}
 	var deletes []*api.Op
+	var declines string
 	for _, kv := range found.Results[0].Kvs {
 		if _, err := c.send(ctx, batch(put(c.archived(strings.TrimPrefix(string(kv.Key), c.live(""))), string(kv.Value)))); err != nil {
 			return err
 		}
 		deletes = append(deletes, &api.Op{Op: &api.Op_Delete{Delete: &api.Delete{Key: kv.Key}}})
+		if answer, _, _ := strings.Cut(string(kv.Value), " "); answer == "declined" || answer == "overflow" {
+			declines += fmt.Sprintf(" %x", kv.Key[len(c.live("id/")):])
+		}
 	}
-	round, err := c.send(ctx, batch(c.addTo(headCopied, 1, nil)))
+	revision, err := c.touch(ctx)
 	if err != nil {
 		return err
 	}
-	_, err = c.send(ctx, batch(append([]*api.Op{c.addTo(headPurged, 0, &round.Results[0].Number)}, deletes...)...))
+	round, err := c.send(ctx, batch(c.addTo(headCopied, 1, nil), c.addTo(headCopied, 0, &revision)))
+	if err != nil {
+		return err
+	}
+	if declines != "" {
+		if err := c.list(ctx, declines); err != nil {
+			return err
+		}
+	}
+	_, err = c.send(ctx, batch(append([]*api.Op{c.addTo(headPurged, 0, &round.Results[1].Number)}, deletes...)...))
 	return err
+}
+
+// touch returns a new revision of the key group.
+func (c *clerk) touch(ctx context.Context) (int64, error) {
+	resp := c.client.attempt(ctx, anyNode(), routed, &api.Request{Batch: batch(c.addTo(headCopied, 0, nil))}, 15*time.Second)
+	if resp.Result == nil {
+		return 0, fmt.Errorf("%w: %v", goclient.ErrOutcomeUnknown, resp.Error)
+	}
+	return resp.Revision, nil
+}
+
+// list adds a list of declines to the chain. Each ID is in hexadecimal, after a space.
+func (c *clerk) list(ctx context.Context, declines string) error {
+	for {
+		last, err := c.send(ctx, batch(get(c.live("listed"))))
+		if err != nil {
+			return err
+		}
+		unchanged := &api.Condition{Key: []byte(c.live("listed"))}
+		if kvs := last.Results[0].Kvs; len(kvs) > 0 {
+			unchanged.Target, unchanged.Value = api.Target_TARGET_VALUE, kvs[0].Value
+		}
+		revision, err := c.touch(ctx)
+		if err != nil {
+			return err
+		}
+		name := fmt.Sprintf("%019d.000", revision)
+		if _, err := c.send(ctx, batch(put(c.archived("declined/"+name), string(unchanged.Value)+declines))); err != nil {
+			return err
+		}
+		linked, err := c.send(ctx, &api.Batch{Conditions: []*api.Condition{unchanged}, ThenOps: []*api.Op{put(c.live("listed"), name)}})
+		if err != nil || linked.Succeeded {
+			return err
+		}
+	}
 }
