@@ -1,5 +1,7 @@
 # Nodes that are alive and unfit
 
+[A node's tail](slow-machines.md) has since replaced the rule for late nodes.
+
 ## The problem
 
 A node that was throttled to a fraction of a core, or whose link lost packets, sent just enough heartbeats to keep its leases for good. One that crashed every few

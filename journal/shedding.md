@@ -1,5 +1,7 @@
 # A node that cannot keep up gives leases away
 
+[A node's tail](slow-machines.md) has since replaced this rule.
+
 ## The problem
 
 On [ninety machines](ninety-machines.md), a few whose hosts withheld two of their four cores caused waits of 8 to 10 s, with no fault

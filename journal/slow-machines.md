@@ -16,7 +16,7 @@ Loads below are given as for ninety nodes. The builds logged every late heartbea
 
 Go's flight recorder was stopped at eight late heartbeats. In seven the goroutine was still waiting for its timer, for 51 to 130 ms. In each of those, the scheduler's slot (its *P*) on which it had last run was marking for the garbage collector all that time.
 A timer belongs to the P that set it. A P that marks full time is never preempted, and others run its timers only when they have nothing else to do. So a busy node's heartbeat sleeps through about one marking in four, and a flush only makes the marking longer.
-The driver sleeps by a timer too when no thread is spare, and in three of the traces it did not run either.
+The driver sleeps by such a timer too when no thread is spare. We first read three traces as showing it asleep as well, and its commit says so. A closer look found no wait of the driver's over 27 ms, so it is exposed and was not seen to suffer.
 
 Heartbeats now wait for a timer of the kernel's. The driver keeps Go's, which wakes it sooner on full cores, and its watchdog's alarm ends a sleep that has gone on too long.
 
@@ -29,6 +29,9 @@ Heartbeats now wait for a timer of the kernel's. The driver keeps Go's, which wa
 | The p99 of balances in east's two clients; of posts, ms | 59 and 48; 231 and 209 | 16 and 15; 112 and 106 |
 
 The hosts withheld less from east in the second run, so the last row overstates the gain. Smoothing the engine's writes, our first idea, was not built.
+A later run at that load had one false takeover, when a host stopped a core for 79 ms and was withholding 2.4.
+
+A peer's timeout had three rules: an allowance for jitter that was gone within a second, two steps, and a memory of false alarms. It is now half as long again as the longest gap of the last minute, so a near miss prevents the next alarm. That was not measured by itself.
 
 ## A slow survivor held up a region's loss in three ways
 
@@ -45,7 +48,7 @@ A node suspects a peer, and relays its last entries, once three others suspect i
 ## One signal for slow nodes
 
 [Shedding](shedding.md) needed requests to queue, [degradation](bad-nodes.md) needed heartbeats to be late for half of the time, and an ailing disk needed every sync to be slow for 10 s. A machine with 1.4 cores left met none of them for long, and looked cured whenever it had no leases.
-All three are gone. The tail is the time from a tick's being due until its sync is back. Sound nodes had a median of 3 to 13 ms at any load, and the throttled one 50.
+All three are gone. The tail is the time from a tick's being due until its sync is back. Sound nodes had a median of 3 to 13 ms at any load. The throttled one had 20 to 50 with leases, and about 20 without.
 
 | Choice | Why |
 |---|---|
@@ -54,22 +57,56 @@ All three are gone. The tail is the time from a tick's being due until its sync 
 | A commit to the engine counts beyond its first 100 ms | A node that catches up has commits of tens of milliseconds, and must keep the leases that come home |
 | A node that holds nothing is slow only while its tail lasts | Or catching up would cost it 15 s more |
 | Its moves are not rationed by its own lag | That ration is why a slow node still had 941 leases after a minute. At most 60 moves are under way at once, and 1,300 leases left in under 3 s |
-| Past a third of a region, the tail must pay for the way abroad | A flat cap would keep the leases on a region whose storage is slow |
+| Past a third of a region, the tail must pay for the way abroad, three times | A flat cap would keep the leases on a region whose storage is slow. With the trip counted once, syncs of 60 ms would have sent a region's reads abroad for good |
+| Half of the excess over its neighbours keeps a node slow, and the lower median counts | With half of only the 20 ms, the throttled node looked cured whenever a cut made its neighbours busy. It then had leases at the next cut, which cost 1.4 and 2.5 s |
+| A holder names the quicker of a region's two replicas as its heir | A tail of 25 ms is under the limit, and such a node serves its own leases well. As a successor it cost 1.5 s |
 | Lost packets now count as clogging | They were degradation's only other input |
 
 In one run two hosts withheld 2.2 to 2.6 cores for eight seconds, unasked. Both nodes were found slow within 3 s, and had their leases back 18 s later.
 
+## Elections that were known to have failed
+
+With the slow node out of the way, the worst waits came from a few ranges whose replicas sat out a time that no longer meant anything.
+
+| What had happened | Who waited | The simulation's gap, ms |
+|---|---|---|
+| A lease was moving when its target was killed | The holder for the move, or the voters for the election | 780, and now 470 |
+| It was moving, or had just moved, when the region was cut off | The voters, for the election | 640, and now 540 |
+| The heir's log was short, and the others refused it | They, for its turn | 610, and now 490 |
+| The same with three voters left | The one that had refused, for its own turn | Not measured |
+
+The slow node's own moves make the first two common. A voter that sent the missing entries with its refusal would do better still for the last two, and was not built.
+
 ## Results
 
-These are the worst waits of any client, in seconds, with the same throttled node. No answer was wrong, and no request failed.
+These are the worst waits of any client, in seconds, beside the same throttled node. Each row is one run. The hosts withheld up to 2 cores from other nodes too, and differently in each run, so only large differences mean anything. No answer was wrong, and no request failed.
 
-| | Before | With the timers, the tail and the first two rules for takeovers |
-|---|---|---|
-| 400,000: no fault | 0.6 | 0.26 |
-| East is cut off | 2.2, 1.5 | 1.4, 0.56 |
-| It returns | 0.55, 0.57 | 0.28, 0.33 |
-| 800,000: no fault | 3.1 | 0.35 |
-| East is cut off | 3.2 | 1.2 |
-| It returns | 4.7 | 0.77 |
+| Build, at 400,000 | No fault | East is cut off | It returns |
+|---|---|---|---|
+| 0.4 | 0.18 | 0.89, 1.83, 1.32 | 0.55, 0.53, 0.41 |
+| Before | 0.58 | 2.15, 1.52 | 0.55, 0.57 |
+| The timers, the tail, and the survivor's word and promises | 0.26 | 1.42, 0.55 | 0.28, 0.33 |
+| With failed moves ended at once | 0.26 | 0.59, 1.44, 0.53 | 0.35, 0.42, 0.30 |
+| With half of the excess | 0.24 | 0.54, 0.83, 0.53 | 0.42, 0.33, 0.19 |
+| With the quicker heir | 0.25 | 0.64, 0.56, 0.54 | 0.48, 0.27, 0.23 |
+| 14eae761, with other work on the store | 0.20 | 0.68 | 0.34 |
 
-The cut of 1.4 s came while some forty leases were on their way between two nodes in east.
+| Build, at 800,000 | No fault | East is cut off | It returns |
+|---|---|---|---|
+| 0.4 | 1.35 | 4.95, 5.00, 6.59 | 2.71, 1.30, 0.72 |
+| Before | 3.06 | 3.19 | 4.73 |
+| The timers, the tail, and the survivor's word and promises | 0.35 | 1.19 | 0.77 |
+| With failed moves ended at once | 0.27 | 1.12, 2.54 | 0.50, 0.71 |
+| With half of the excess | 0.28 | 1.54, 2.95, 1.09 | 0.79, 0.95, 0.46 |
+| With the quicker heir, while the host withheld 0.8 core more from that node | 2.05 | **4.35, 8.28, 4.26** | 0.91, 1.05, 0.59 |
+| 14eae761 | 0.44 | 1.14, 0.69, 0.96 | 0.51, 0.46, 0.43 |
+
+On one machine, beside one node of six that was stopped for 40% of the time, the p99 was 5 ms for balances and 68 for posts, in one run. Its 100 leases had left within 6 s, and none came back.
+
+## What stands in the way
+
+- **A survivor that cannot even follow.** In the run of 8.28 s the throttled node had no leases, and 0.5 to 0.8 core. Its engine fell 30 MB behind while it wrote 60 to 90 MB a second, so holders refused writes as `followers_behind`.
+  With a region gone, no write commits without it. It would have to acknowledge from its log and apply later, or lose its replicas.
+- **The first three seconds** of a slow spell, and the three that its leases take to leave.
+- **A region's floor is about 0.35 s** with these promises. West's word comes after 150 ms and its promise ends after 220. Only fenced commits would shorten that.
+- **A node that is always busy is still never found clogged.** A tail cannot excuse a wait in place of being busy, since bulk writes fill a sound link without lengthening it.
