@@ -54,6 +54,7 @@ All three are gone. The tail is the time from a tick's being due until its sync 
 |---|---|
 | The least of three seconds' figures, and not a percentile of five | A percentile lets one burst of a second empty a node. A replay of the earlier logs with one had 34 departures in 137 s |
 | Each second leaves out its slowest tick, and no tick pays for its wait behind the last | Without the second part, one stall counted twice, and the script of disk hiccups moved leases |
+| To become slow, a node sets its tail against its peers' worse second of two | Nodes' seconds end at different moments. With tails against tails, the first to notice that every disk had slowed took itself for an outlier. The simulation found that with a fresh seed, after the runs below. Replayed on their logs, the throttled node is first found slow in the same second |
 | A commit to the engine counts beyond its first 100 ms | A node that catches up has commits of tens of milliseconds, and must keep the leases that come home |
 | A node that holds nothing is slow only while its tail lasts | Or catching up would cost it 15 s more |
 | Its moves are not rationed by its own lag | That ration is why a slow node still had 941 leases after a minute. At most 60 moves are under way at once, and 1,300 leases left in under 3 s |

@@ -100,7 +100,7 @@ func (h *Header) Encode(buf []byte) []byte {
 		buf = wire.Append(buf, h.Edition)
 	}
 	if strain&hasPromptness != 0 {
-		buf = wire.AppendBool(wire.Append(buf, h.Promptness.Tail), h.Promptness.Slow)
+		buf = wire.AppendBool(wire.Append(wire.Append(buf, h.Promptness.Tail), h.Promptness.Recent), h.Promptness.Slow)
 	}
 	return buf
 }
@@ -135,6 +135,7 @@ func (h *Header) Decode(r *wire.Reader) error {
 	if h.Strain&hasPromptness != 0 {
 		h.Strain &^= hasPromptness
 		wire.Read(r, &h.Promptness.Tail)
+		wire.Read(r, &h.Promptness.Recent)
 		h.Promptness.Slow = r.Bool()
 	}
 	return r.Err()

@@ -45,7 +45,7 @@ func FuzzHeader(f *testing.F) {
 	seed.Edition = 17
 	check(f, seed)
 	f.Add(seed.Encode(nil))
-	seed.Promptness = Promptness{Tail: 17, Slow: true}
+	seed.Promptness = Promptness{Tail: 17, Recent: 18, Slow: true}
 	check(f, seed)
 	f.Add(seed.Encode(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -241,7 +241,8 @@ func (p *Peer) SilentAt(timesOut clock.Mono) clock.Mono {
 // Promptness returns what the peer has last said of itself, or what is assumed if it says nothing.
 func (p *Peer) Promptness() Promptness {
 	if p.Latest.Promptness.Tail == 0 {
-		return Promptness{Tail: max(p.Latest.Pace, untoldTail)}
+		assumed := max(p.Latest.Pace, untoldTail)
+		return Promptness{Tail: assumed, Recent: assumed}
 	}
 	return p.Latest.Promptness
 }

@@ -57,9 +57,13 @@ func (p *Probe) Add(due, now clock.Mono, applying time.Duration) {
 // Tail returns how long the slowest fifth of the ticks have taken at least, in each of the last few seconds. It is never zero.
 func (p *Probe) Tail() time.Duration { return max(slices.Min(p.spans[:]), 1) }
 
+// Recent returns the greater of the latest two figures, which a peer's tail must clearly exceed for it to become slow. Nodes' spans end at different
+// moments. If they compared tails with tails, the first to notice a slowness that all share, or the last to see it end, would seem an outlier.
+func (p *Probe) Recent() time.Duration { return max(p.spans[0], p.spans[1]) }
+
 // Promptness is what a node tells its peers of its Probe.
 type Promptness struct {
-	Tail time.Duration
+	Tail, Recent time.Duration
 	// Slow means that it should hold no lease which a quicker node could have.
 	Slow bool
 }
@@ -80,7 +84,7 @@ func limitBeside(tail time.Duration, wasSlow bool) time.Duration {
 
 // Field is the peers with which a node compares itself.
 type Field struct {
-	// Home has the tails of those in its own region, and Abroad those of the others.
+	// Home has the figures of those in its own region, and Abroad those of the others.
 	Home, Abroad []time.Duration
 	// Detour is the round trip to the nearest of the others.
 	Detour time.Duration
@@ -125,5 +129,5 @@ func (s *Slowness) Judge(tail time.Duration, peers Field, holding, explained boo
 	}
 }
 
-// Promptness returns the verdict. A slow node's tail is the last one that was too long, so that its leases go on leaving as it is relieved.
-func (s *Slowness) Promptness() Promptness { return Promptness{s.tail, s.slow} }
+// Promptness returns the verdict, without Recent. A slow node's tail is the last one that was too long, so that its leases go on leaving as it is relieved.
+func (s *Slowness) Promptness() Promptness { return Promptness{Tail: s.tail, Slow: s.slow} }

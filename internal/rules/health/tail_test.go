@@ -100,3 +100,25 @@ func TestASlowNodeStaysSoUntilItHasBeenQuickForAWhile(t *testing.T) {
 		t.Errorf("a cured node does not keep its verdict for exactly %v", minDegraded)
 	}
 }
+
+func TestNodesThatSlowDownAndRecoverTogetherAreNoOutliers(t *testing.T) {
+	const slowFrom, slowUntil = 5 * time.Second, 10 * time.Second
+	// Each node begins a tick after the last, so their spans end at every offset.
+	var nodes [probeSpan/Tick + 1]Probe
+	for since := time.Duration(0); since < slowUntil+5*time.Second; since += Tick {
+		took := ms
+		if slowFrom <= since && since < slowUntil {
+			took = 70 * ms
+		}
+		// A node hears of its peers a tick late.
+		heard := nodes
+		for i := range min(len(nodes), int(since/Tick)+1) {
+			nodes[i].Add(start.Add(since), start.Add(since+took), 0)
+			for j := range heard {
+				if (Field{Home: []time.Duration{heard[j].Recent()}}).outpaces(nodes[i].Tail(), false) {
+					t.Fatalf("after %v node %d, with a tail of %v, is slower than node %d", since, i, nodes[i].Tail(), j)
+				}
+			}
+		}
+	}
+}

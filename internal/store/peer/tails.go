@@ -10,7 +10,11 @@ func (s *Set) compareTails() {
 	var field health.Field
 	region := s.Hooks.Replicas.Region()
 	for _, l := range s.Links {
-		switch tail := l.Promptness().Tail; {
+		tail := l.Promptness().Recent
+		if s.Self.Slow() {
+			tail = l.Promptness().Tail // A peer's one bad second is no cure.
+		}
+		switch {
 		case l.Shared == 0 || l.Condition() == health.Silent:
 		case l.region == region:
 			field.Home = append(field.Home, tail)
