@@ -255,8 +255,9 @@ func (s *settlement) findAnswers(ctx context.Context, read bool) error {
 		if record != nil {
 			return s.found(ctx, g, record)
 		}
-		if err == nil && brokeAFloor && g.Floor != nil && !g.mayDecline() {
+		if err == nil && brokeAFloor && (g.Floor != nil || g.Amount < 0) && !g.mayDecline() {
 			// A transaction names only one leg that is short, so finding each in turn would use up the attempts.
+			// Any debit may have a stored floor.
 			_, err = s.l.releaseUncontested(ctx, g.m)
 		}
 		return err
