@@ -120,10 +120,39 @@ func (l *Ledger) postInOrder(ctx context.Context, posts []MerchantPosting, posit
 			fanout.Each(ctx, left, func(n int) { alone(open[n]) })
 			return
 		default:
+			// Finding each refusal in turn would take several round trips for every post.
 			alone(open[0])
-			open, postings = open[1:], postings[1:]
+			first, refusal := postings[0], outcomes[open[0]].Err
+			var alike []int
+			left = 0
+			for n, i := range open[1:] {
+				if p := postings[n+1]; refusesToo(refusal, first, p) {
+					alike = append(alike, i)
+				} else {
+					open[left], postings[left], left = i, p, left+1
+				}
+			}
+			open, postings = open[:left], postings[:left]
+			fanout.Each(ctx, len(alike), func(n int) { outcomes[alike[n]] = l.repeatOrRefuse(ctx, posts[alike[n]], refusal) })
 		}
 	}
+}
+
+// refusesToo reports whether the rule that has refused first, with err, would have refused p as a new post.
+// That rule is a freeze, strict books, or one against dates that have yet to come.
+func refusesToo(err error, first, p Posting) bool {
+	return p.Effective == first.Effective && (errors.Is(err, ErrFrozen) && p.Amount < 0 || errors.Is(err, ErrInvalid) || errors.Is(err, ErrNoAccount))
+}
+
+// repeatOrRefuse sends p only if its ID has an answer. So p cannot apply out of order, even if the rule has just been lifted.
+func (l *Ledger) repeatOrRefuse(ctx context.Context, p MerchantPosting, refusal error) (out Outcome[Receipt]) {
+	switch _, out.Err = l.Lookup(ctx, p.Merchant, p.ID); {
+	case out.Err == nil || errors.Is(out.Err, ErrDeclined):
+		out.Value, out.Err = l.Post(ctx, p.Merchant, p.Posting)
+	case errors.Is(out.Err, ErrNotFound):
+		out.Err = refusal
+	}
+	return out
 }
 
 // stopsEveryPost reports whether err is about the cluster or the caller, and not about one post.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
@@ -51,6 +52,40 @@ func TestABatchOfPostsAnswersAsSinglePostsWould(t *testing.T) {
 		}
 		if _, err := l.PostEach(ctx, make([]MerchantPosting, MaxBatch+1)); !errors.Is(err, ErrInvalid) {
 			t.Errorf("a batch that is too long got %v", err)
+		}
+	}
+}
+
+func TestABatchThatARuleRefusesIsNotSentAgainForEachPost(t *testing.T) {
+	for _, refusal := range []error{ErrFrozen, ErrInvalid} {
+		w, _, _ := newBooks(t, whole)
+		l, ctx := w.books, t.Context()
+		earlier := []Posting{{ID: "paid", Amount: -5}, {ID: "short", Amount: -5, Floor: new(int64(0))}}
+		check(t, errorOf(l.PostAll(ctx, shop, earlier)))
+		check(t, errors.Join(errorOf(l.Freeze(ctx, shop)), errorOf(l.SetBooks(ctx, BooksSettings{Strict: new(errors.Is(refusal, ErrInvalid))}))))
+		var posts []MerchantPosting
+		for n := range 200 {
+			posts = append(posts, MerchantPosting{shop, Posting{ID: fmt.Sprint(n), Amount: int64(n%2*2 - 1)}})
+		}
+		posts = append(posts, MerchantPosting{shop, earlier[0]}, MerchantPosting{shop, earlier[1]}, MerchantPosting{shop, Posting{ID: "paid", Amount: -6}})
+
+		before := w.posts.Load()
+		outcomes, err := l.PostEach(ctx, posts)
+		check(t, err)
+		if sent := w.posts.Load() - before; sent > 5*int64(len(posts)) {
+			t.Errorf("%d posts took %d to find that %v", len(posts), sent, refusal)
+		}
+		for n, got := range outcomes[:200] {
+			want := Outcome[Receipt]{Err: refusal}
+			if credits := int64(n+1) / 2; errors.Is(refusal, ErrFrozen) && n%2 == 1 {
+				want = Outcome[Receipt]{Value: Receipt{Seq: 1 + credits, Balance: credits - 5}}
+			}
+			if got.Value != want.Value || !errors.Is(got.Err, want.Err) {
+				t.Fatalf("post %d got %+v, want %+v", n, got, want)
+			}
+		}
+		if got := outcomes[200:]; !got[0].Value.Repeat || !errors.Is(got[1].Err, ErrDeclined) || !errors.Is(got[2].Err, ErrConflict) {
+			t.Errorf("the repeats got %+v", got)
 		}
 	}
 }

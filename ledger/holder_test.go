@@ -46,6 +46,8 @@ type twin struct {
 	requests atomic.Uint64
 	// remembered counts the request IDs that have been stored.
 	remembered int
+	// posts counts those that callers have sent.
+	posts atomic.Int64
 }
 
 func newTwin(t testing.TB, support api.LedgerSupport) *twin {
@@ -97,6 +99,7 @@ func (w *twin) do(ctx context.Context, req *api.Request) (resp *api.Response, er
 	if _, err := batch.Check(req); err != nil {
 		return nil, err
 	}
+	w.posts.Add(int64(len(op.GetPosts().GetPosts())))
 	var begun *api.Posted
 	if req.Id = w.newID(); op.GetPosts() != nil {
 		if resp, err = w.store(req); err != nil || resp.Error != nil {
