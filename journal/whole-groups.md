@@ -24,7 +24,7 @@ It waits for the group's open transactions, as a write does. A range refuses to 
 An account that had lost only its head used to lose nothing, since the head was worked out from the newest entry. It now goes back to the backup, and its later payments must be repeated, as for a group that is wholly lost. The file lists them.
 With no backup, releasing one lost key gives up its whole group.
 
-A post and a void still refuse a head that 0.4 left suspended, but nothing ends that suspension any more.
+A post and a void still refuse a head that 0.4 left suspended, but nothing mends it any more. The error gives the way out that a release would take, which is to delete the account's keys and repeat its calls. Only taking the word off the head would let a post write over an entry.
 
 ## Tests
 

@@ -1,15 +1,18 @@
 package ledger
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"tallybrook.example/leasekeeper/client"
 )
 
-func TestAnAccountThatRelease04SuspendedStaysStopped(t *testing.T) {
+func TestAnAccountThatRelease04SuspendedStaysStoppedUntilItIsStartedAfresh(t *testing.T) {
 	s, ctx := newMarket(t), t.Context()
 	l, key := s.ledger(nil), buyer.keys().of(headKey)
 	check(t, errorOf(l.Hold(ctx, buyer, order("a", 600))))
+	check(t, errorOf(l.Transfer(ctx, payment("t", 100))))
 	head, err := l.get(ctx, key)
 	check(t, err)
 	check(t, errorOf(l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Put(key, append([]byte("suspended "), head.Ops[0].Kvs[0].Value...))}})))
@@ -24,4 +27,19 @@ func TestAnAccountThatRelease04SuspendedStaysStopped(t *testing.T) {
 			t.Errorf("the %s gave %v", call, err)
 		}
 	}
+
+	_, err = l.Reconcile(ctx, buyer)
+	if all := string(buyer.keys()); !strings.Contains(err.Error(), fmt.Sprintf("delete the keys that start with %q", all)) {
+		t.Fatalf("the error gives no way out: %v", err)
+	}
+	check(t, errorOf(l.kv.Do(ctx, client.Batch{Then: []client.Op{client.DeleteRange(client.Prefix(buyer.String()))}})))
+	check(t, errorOf(l.Open(ctx, buyer, "EUR")))
+	repeat := payment("t", 100)
+	repeat.Legs[0].Floor = nil
+	receipts, err := l.Transfer(ctx, repeat)
+	check(t, err)
+	if receipts[0] != (Receipt{Seq: 1, Balance: -100}) || !receipts[1].Repeat {
+		t.Errorf("the repeat got %+v", receipts)
+	}
+	check(t, errorOf(l.Reconcile(ctx, buyer)))
 }

@@ -83,7 +83,8 @@ func (m Merchant) parseNumbers(found *client.OpResult, numbers ...*int64) (onlyF
 }
 
 func (m Merchant) notNumbers(key string) error {
-	return m.damaged("%q does not hold the ledger's numbers. If lost keys have been restored or released, reconcile the account", key)
+	return m.damaged("%q does not hold the ledger's numbers. If its value says that the account is suspended, "+
+		"save and delete the keys that start with %q, open the account again, and repeat its calls", key, string(m.keys()))
 }
 
 // readHead returns m's head as format 2 has it, whichever format is stored, and the
