@@ -158,29 +158,34 @@ func (l *Ledger) readBooks(ctx context.Context) (r booksRecord, _ error) {
 	return r, nil
 }
 
-// updateBooks stores what change makes of the record, and returns that.
-func (l *Ledger) updateBooks(ctx context.Context, change func(*booksRecord) error) (booksRecord, error) {
+// updateBooks stores what change makes of the record, and returns that. With renew, even the same value gets a new revision.
+func (l *Ledger) updateBooks(ctx context.Context, renew bool, change func(*booksRecord) error) (booksRecord, error) {
 	for {
 		was, err := l.readBooks(ctx)
 		next := was
 		if err == nil {
 			err = change(&next)
 		}
-		if err != nil || bytes.Equal(next.value(), was.value()) {
+		if err != nil || !renew && bytes.Equal(next.value(), was.value()) {
 			return was, err
 		}
 		// The next read shows whether this has applied, and with which revision.
 		unchanged := client.ModRevision(account.BooksKey, client.Equal, was.revision)
-		if _, err := l.kv.Do(ctx, client.Batch{If: []client.Condition{unchanged}, Then: []client.Op{client.Put(account.BooksKey, next.value())}}); err != nil {
+		result, err := l.kv.Do(ctx, client.Batch{If: []client.Condition{unchanged}, Then: []client.Op{client.Put(account.BooksKey, next.value())}})
+		if err != nil {
 			return was, err
 		}
+		renew = renew && !result.Succeeded
 	}
 }
 
 // books makes a call that has been sent whole.
 func (s Server) books(ctx context.Context, call *api.BooksCall) (*api.BooksTerms, error) {
-	r, err := s.l.updateBooks(ctx, func(r *booksRecord) error { return r.take(call) })
-	if err == nil && (call.GetSet() != nil || call.GetClose() != 0) {
+	// If a recovery has taken the record back, ranges may have later settings, and would ignore the revision that it has.
+	set := call.GetSet()
+	renew := set != nil && (set.Zone != nil || set.Strict != nil)
+	r, err := s.l.updateBooks(ctx, renew, func(r *booksRecord) error { return r.take(call) })
+	if err == nil && (set != nil || call.GetClose() != 0) {
 		r, err = s.l.enforce(ctx, r)
 	}
 	today, zoneErr := r.terms().Today(r.unixMilli)
@@ -222,7 +227,7 @@ func (l *Ledger) enforce(ctx context.Context, r booksRecord) (booksRecord, error
 	if _, err := l.markNow(ctx, ""); err != nil {
 		return r, afterSomeRanges(err)
 	}
-	final, err := l.updateBooks(ctx, func(now *booksRecord) error {
+	final, err := l.updateBooks(ctx, false, func(now *booksRecord) error {
 		now.closed = max(now.closed, r.closing)
 		return nil
 	})
@@ -260,7 +265,7 @@ func (l *Ledger) spread(ctx context.Context, terms *account.Books) (*account.Boo
 }
 
 // SpreadBooks gives the terms of the books to every range, since a restore brings back only their record.
-// A recovery may have lost that record, or its latest change, so the ranges also learn from each other.
+// A recovery may have lost that record, or its latest change, so the ranges also learn from each other, and the record from them.
 func (s Server) SpreadBooks(ctx context.Context) error {
 	r, err := s.l.readBooks(ctx)
 	if !errors.Is(err, client.ErrKeysLost) && (err != nil || r.revision == 0) {
@@ -268,9 +273,20 @@ func (s Server) SpreadBooks(ctx context.Context) error {
 	}
 	latest, err := s.l.spread(ctx, r.terms())
 	if err == nil && *latest != *r.terms() {
-		_, err = s.l.spread(ctx, latest)
+		if _, err = s.l.spread(ctx, latest); err == nil && r.revision != 0 {
+			// Otherwise the next close would spread the record's earlier settings.
+			_, err = s.l.updateBooks(ctx, false, func(r *booksRecord) error { r.learn(latest); return nil })
+		}
 	} else if r.revision == 0 && errors.Is(err, client.ErrInvalid) {
 		return nil // The upgrade is not final, so no range has any.
 	}
 	return err
+}
+
+// learn takes whatever is later in a range's terms.
+func (r *booksRecord) learn(terms *account.Books) {
+	later := r.terms().With(terms.Terms())
+	if r.closing, r.zone, r.strict = later.Closed, later.Zone, 0; later.Strict {
+		r.strict = 1
+	}
 }
