@@ -102,12 +102,24 @@ These are the worst waits of any client, in seconds, beside the same throttled n
 | With the quicker heir, while the host withheld 0.8 core more from that node | 2.05 | **4.35, 8.28, 4.26** | 0.91, 1.05, 0.59 |
 | 14eae761 | 0.44 | 1.14, 0.69, 0.96 | 0.51, 0.46, 0.43 |
 
-On one machine, beside one node of six that was stopped for 40% of the time, the p99 was 5 ms for balances and 68 for posts, in one run. Its 100 leases had left within 6 s, and none came back.
+On one machine, beside one node of six that was stopped for 40% of the time, the p99 was 5 and 7 ms for balances in two runs, and 68 for posts in both. Its 100 leases had left within 6 s, and none came back.
+
+Single nodes were killed five times at 400,000 and 800,000, which cost 0.27, 0.32, 0.34, 0.54 and 0.67 s, and once at 1,200,000, which cost 0.80.
+On a quiet machine with 32 cores, `test/bench/failover --rate 40000 --parts loaded --kinds kill,region --trials 2 --watch 1s` ran three times for each build, alternately. The second build has other work on the store too.
+
+| Worst wait, ms | 9773b577 | 14eae761 |
+|---|---|---|
+| Each run's first kill | 309, 312, 306 | 249, 251, 237 |
+| Its second | 312, 244, 306 | 296, 297, 291 |
+| A region is killed | 351 to 436, in five trials | 343 to 372, in six |
+
+The targets of 230 and 350 ms are still missed. Those trials were not traced.
 
 ## What stands in the way
 
 - **A survivor that cannot even follow.** In the run of 8.28 s the throttled node had no leases, and 0.5 to 0.8 core. Its engine fell 30 MB behind while it wrote 60 to 90 MB a second, so holders refused writes as `followers_behind`.
   With a region gone, no write commits without it. It would have to acknowledge from its log and apply later, or lose its replicas.
+- **Clients do not know who is slow.** When a holder falls silent they send its requests through another replica, and the slow node got its share to pass on. At 800,000 it logged waits of 0.8 s for those, when the successors were serving after 0.4.
 - **The first three seconds** of a slow spell, and the three that its leases take to leave.
 - **A region's floor is about 0.35 s** with these promises. West's word comes after 150 ms and its promise ends after 220. Only fenced commits would shorten that.
 - **A node that is always busy is still never found clogged.** A tail cannot excuse a wait in place of being busy, since bulk writes fill a sound link without lengthening it.
