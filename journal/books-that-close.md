@@ -79,6 +79,7 @@ A closed day needs no cut, so it reads no later entries from the feed either.
 | Closing a period | 5.9, 7.0, 7.3 | 8.2, 10.2, 12.4 |
 
 That is from `test/bench/books`, with two entries in each account, all in memory, and no payments meanwhile. Half of the CPU is the scan, and half of that is Pebble's seeks. On full stores each account will cost a read of the disk.
+One try with nine million accounts in 120,000 ranges on one machine gave no figure, since it was stopped after 160 s of filling.
 
 ## The checks
 
