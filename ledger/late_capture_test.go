@@ -90,3 +90,22 @@ func TestManyPostsThatFitOnlyOneByOneFreeExpiredHolds(t *testing.T) {
 		t.Errorf("got %v, %v", answers, err)
 	}
 }
+
+// A capture sends its leg without reading the hold, so only the leg's holder can find that it has expired.
+func TestALegTakesNothingFromAHoldThatHasExpired(t *testing.T) {
+	w, payer, payee := newTwin(t, typed), Merchant{"east", 1}, Merchant{"west", 2}
+	for _, m := range []Merchant{payer, payee} {
+		_, err := w.books.Open(t.Context(), m, "EUR")
+		check(t, err)
+	}
+	for _, late := range []time.Duration{-time.Millisecond, time.Millisecond} {
+		id := late.String()
+		_, err := w.books.Hold(t.Context(), payer, Hold{ID: id, Amount: 5, For: time.Second})
+		check(t, err)
+		w.now = w.now.Add(time.Second + late)
+		_, err = w.books.Capture(t.Context(), payer, id, Transfer{ID: id, Legs: []Leg{{Merchant: payer, Amount: -5}, {Merchant: payee, Amount: 5}}})
+		if late < 0 && err != nil || late > 0 && !errors.Is(err, ErrHoldEnded) {
+			t.Errorf("a capture that came %v after the expiry got %v", late, err)
+		}
+	}
+}

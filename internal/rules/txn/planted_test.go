@@ -18,6 +18,8 @@ const (
 	byAgeing     = "./rules/txn -run Model/ageing -walks 40000"
 	byRecovery   = "./rules/txn -run Model/recovery -walks 40000"
 	byLegs       = "./rules/txn -run ModelOfLegs -walks 4000"
+	byTwins      = "../ledger -run FuzzTheHolderAnswers"
+	byCaptures   = "../ledger -run TakesNothingFromAHold"
 	byEpochs     = "./rules/txn -run Rebuilt"
 	byCrowds     = "./rules/txn -run Crowd"
 	byLocks      = "./store/participant"
@@ -65,8 +67,9 @@ var plantedBugs = []struct{ name, file, right, wrong, caught string }{
 	{"a commit is sent without every vote", "rules/txn/poll.go", "p.all(heardPrepared)", "p.some&heardPrepared != 0", bySimulation},
 	{"a transfer commits without every vote", "rules/txn/poll.go", "p.all(heardPrepared)", "p.some&heardPrepared != 0", byLedgers},
 	{"a transfer's floor is not escrowed", "rules/txn/prepare.go", "case len(open) == 0:", "case true:", byLedgers},
-	{"a capture tests the clock again when it commits", "rules/txn/prepare.go", "batch.FixClock(c, s.Now)", "_ = c", byLedgers},
-	{"a capture does not test its hold", "../ledger/settlement_general.go", ", g.stillOpen(*held), g.unexpired(*held, g.now))", ")", byLedgers},
+	{"a capture tests the clock again when it commits", "rules/txn/prepare.go", "batch.FixClock(c, s.Now)", "_ = c", "./rules/txn -run TestAConditionOnTheClockIsJudgedWhenThePartVotes"},
+	{"a capture takes more than its hold", "rules/account/leg.go", "leg.Post.Amount < -terms.Held || ", "", byTwins},
+	{"a capture does not test its hold's expiry", "rules/account/leg.go", " || terms.ExpiresUnixMilli <= b.at.UnixMilli", "", byCaptures},
 	{"a void or an expiry does not test its hold", "../ledger/hold_keys.go", "If: []client.Condition{k.stillOpen(h)}, ", "", byLedgers},
 }
 
