@@ -11,11 +11,13 @@ One score that mixes count, bytes and load needs weights, and a noisy load would
 
 | Measure | Moves | Starts at | Kept from being undone by |
 |---|---|---|---|
-| Load | The holder's replica, of a range with an eighth of `--split-load` | Three times `--split-load` for 20 s. The receiver must end with at most two thirds of the giver's load | No move for counts makes a node that hot. A range that still has a thirty-second of the limit keeps its place at home |
-| Bytes | Any replica of a range with an eighth of `--range-size` | A gap of a tenth, and of four ranges | No move for counts opens such a gap with a large range |
+| Load | The holder's replica, of a range with an eighth of `--split-load` | Half of the node's capacity and three times `--split-load`, for 20 s. The receiver must end with at most two thirds of the giver's load, and no replica at home may be that cool already | No move for counts makes a node that hot. A range that still has a thirty-second of the limit keeps its place at home |
+| Bytes | Any replica of a range with an eighth of `--range-size` | A gap of a tenth, of four ranges, and of a twentieth of the giver's room | No move for counts opens such a gap with a large range |
 | Count | Any other | 4% | |
 
-The trigger for load is a rate, and not the node's capacity. A machine whose host withholds CPU looks full, and copying ranges off it is the wrong cure for that. The price is that small machines need a lower `--split-load`.
+The trigger for load needs both a rate and a shortage of CPU. A machine whose host withholds CPU looks full, and copying ranges off it is the wrong cure for that. The price is that small machines need a lower `--split-load`.
+The rate alone was the first rule, but 1,600,000 requests a second put the average node of 90 at more than twice that rate. Under Zipf traffic some neighbour is always a third cooler, so nodes with CPU to spare would have copied their busiest ranges.
+Bytes had the same flaw. One busy merchant opens a gap of four ranges within minutes, however empty the disks are. The results below are from before these conditions were added, as was the model's table.
 
 Moves for bytes keep to the window. All regions have the same slope, so a range walks. That does not work for load, which only the home region has: the other three replicas hold the range within three nodes.
 Moving those first would take up to five copies before the holder was relieved. So a move for load may stretch a range, towards a node with at most 24 peers, and the usual tidying then brings the others along.

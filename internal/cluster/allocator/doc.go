@@ -9,7 +9,7 @@
 //
 // # Limits
 //
-//   - Bytes are evened out whatever the sizes of the disks, until one is short of room.
+//   - Bytes are evened out, not the shares of the disks that they fill, until one is short of room.
 //   - Load counts the requests that a node serves, whatever each costs, and not the writes that it follows.
 //   - A range that has lost its majority cannot be repaired until that returns, and the regions of its
 //     dead nodes are not evened out meanwhile.

@@ -13,6 +13,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/replicas"
@@ -130,7 +131,7 @@ func (d *driver) glance() {
 	d.cluster = assess(d.cfg.Node, view, latest.Liveness, status.Peers, d.cfg.Limits.DeadAfter+membership.HeartbeatEvery)
 	d.unreached.forgive(status.Peers, now)
 	d.cluster.unreached, d.cluster.limits = d.unreached, placement.Weight{Bytes: d.cfg.Limits.RangeBytes, Load: d.cfg.Limits.SplitLoad}
-	d.noteLoad(status.Load, now)
+	d.noteLoad(status.Load, status.Capacity, now)
 	if status.Draining || now.Sub(latest.at) > 3*readPeriod(view) {
 		for _, region := range view.Regions() {
 			d.cluster.unsettled[region] = true
@@ -146,8 +147,9 @@ func (d *driver) glance() {
 }
 
 // noteLoad lets replicas move for load once that has outlasted a burst, and leases have had time to move instead.
-func (d *driver) noteLoad(load int, now clock.Mono) {
-	if !placement.Overheated(load, d.cluster.limits) {
+// A node that could serve twice its load keeps its replicas, as it does its leases.
+func (d *driver) noteLoad(load, capacity int, now clock.Mono) {
+	if !placement.Overheated(load, d.cluster.limits) || float64(load) <= keeper.Busy*float64(capacity) {
 		d.hotSince = 0
 		return
 	}

@@ -161,7 +161,7 @@ func (f *flow) evens(r *stats.Report, move placement.Move, c *cluster) bool {
 		return placement.Cools(from.Load, to.Load, r.Load, c.limits)
 	case placement.Heavy:
 		margin := r.Size * int64(f.margin*f.byteWeight(move)/max(f.holders, 1))
-		return placement.Lightens(from.Bytes, to.Bytes, r.Size, c.limits) && min(likelyFrom.Bytes-likelyTo.Bytes, from.Bytes-to.Bytes) > margin
+		return placement.Lightens(from, to, r.Size, c.limits) && min(likelyFrom.Bytes-likelyTo.Bytes, from.Bytes-to.Bytes) > margin
 	}
 	gap := likelyFrom.Replicas - likelyTo.Replicas
 	return c.topology.Lopsided(move.Add.Region, from.Replicas, to.Replicas) && min(gap, from.Replicas-to.Replicas) > f.margin

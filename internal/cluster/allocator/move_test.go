@@ -171,18 +171,20 @@ func TestMovesForLoadAndBytes(t *testing.T) {
 		{"in a burst", 500, false, busy, "rest"},
 		{"whose range is no part of that", 124, true, busy, "rest"},
 		{"or is most of it", 2001, true, busy, "rest"},
+		{"whose lease has a cool replica to go to", 500, true, []change{serves(1, 4000), serves(4, 2000)}, "rest"},
 		{"whose neighbour is nearly as busy", 500, true, append(busy, serves(7, 2200)), "rest"},
 		{"counts bring no busy range to a busy node", 500, false, []change{serves(1, 3000), serves(4, 3000), serves(7, 3000), has(7, 50)}, "rest"},
 		{"but an idle one", 0, false, []change{serves(1, 3000), serves(4, 3000), serves(7, 3000), has(7, 50), has(4, 110)}, "add 7 for 4"},
 		{"a heavy node", 0, false, []change{stores(5, 4*limits.Bytes+1)}, "add 8 for 5"},
 		{"a gap of four ranges", 0, false, []change{stores(5, 4*limits.Bytes)}, "rest"},
+		{"a gap of a twentieth of the room", 0, false, []change{stores(5, 1e6), room(5, 20e6)}, "rest"},
 		{"a gap of a tenth", 0, false, []change{stores(5, 1e6), stores(8, 9e5)}, "rest"},
 		{"beside a node that does not say what it has", 0, false, []change{stores(5, 1e6), reports(8, func(b *membership.Heartbeat) { b.Room = nil })}, "rest"},
 		{"counts bring no large range to a heavy node", 0, false, []change{stores(8, 1e6), has(8, 50)}, "rest"},
 	} {
 		w, r := newWorld(9), held(1, "1 4 2 5 3")
 		for id := range w.live.Heartbeats {
-			room(id, 1<<40)(w)
+			room(id, 4*limits.Bytes)(w)
 		}
 		for _, change := range c.changes {
 			change(w)
@@ -201,6 +203,17 @@ func TestMovesForLoadAndBytes(t *testing.T) {
 			if got, want := planMove(&r, cluster, &f, waited{}).String(), strings.Replace(c.want, "add", "swap", 1); got != want {
 				t.Errorf("%s: the move goes on with %s, want %s", c.name, got, want)
 			}
+		}
+	}
+}
+
+func TestOnlyANodeThatIsShortOfCPUMovesReplicasForLoad(t *testing.T) {
+	const load = 20_000
+	for capacity, want := range map[int]bool{2 * load: false, 2*load - 1: true} {
+		d := driver{cluster: &cluster{limits: placement.Weight{Load: DefaultSplitLoad}}}
+		d.noteLoad(load, capacity, 1)
+		if d.noteLoad(load, capacity, clock.Mono(1).Add(2*hotFor)); d.cluster.hot != want {
+			t.Errorf("with a capacity of %d, hot is %v", capacity, d.cluster.hot)
 		}
 	}
 }

@@ -21,8 +21,9 @@ const (
 	stillWarm = 32
 	// A node gives replicas away above hotRanges of load. At the defaults that is about one core's work.
 	hotRanges = 3
-	// A gap of fewer bytes than heavyRanges is left alone, as is one under 1/heavyShare of the node's.
-	heavyRanges, heavyShare = 4, 10
+	// A gap of fewer bytes than heavyRanges is left alone, as is one under 1/heavyShare of the node's,
+	// or under 1/roomShare of its room. A few busy key groups open gaps all the time, which a roomy disk can bear.
+	heavyRanges, heavyShare, roomShare = 4, 10, 20
 )
 
 // maxPeers is the most that a node may have and still take a busy range from beyond its window.
@@ -38,8 +39,8 @@ func Cools(from, to, load int, limits Weight) bool {
 }
 
 // Lightens reports whether a range of the given size is worth moving from one node to another.
-func Lightens(from, to, size int64, limits Weight) bool {
-	return from-to > max(heavyRanges*limits.Bytes, from/heavyShare, 2*size)
+func Lightens(from, to Standing, size int64, limits Weight) bool {
+	return from.Bytes-to.Bytes > max(heavyRanges*limits.Bytes, from.Bytes/heavyShare, from.Room/roomShare, 2*size)
 }
 
 func (l *layout) large() bool { return l.Limits.Bytes > 0 && l.Bytes*worthMoving >= l.Limits.Bytes }
@@ -56,7 +57,9 @@ func (l *layout) overheats(from *spot, to Standing) bool {
 }
 
 func (l *layout) overfills(from, to *spot) bool {
-	return l.large() && Lightens(l.nodes(to.ID).Bytes+l.Bytes, l.nodes(from.ID).Bytes-l.Bytes, l.Bytes, l.Limits)
+	giver, taker := l.nodes(from.ID), l.nodes(to.ID)
+	giver.Bytes, taker.Bytes, taker.Room = giver.Bytes-l.Bytes, taker.Bytes+l.Bytes, taker.Room-l.Bytes
+	return l.large() && Lightens(taker, giver, l.Bytes, l.Limits)
 }
 
 // cool takes the holder's own replica to the nearest node that is cool enough. Both halves of a split stay on the
@@ -68,8 +71,12 @@ func (l *layout) cool() (Move, bool) {
 		return Move{}, false
 	}
 	from, load := l.members[i], func(id ranges.NodeID) int { return l.nodes(id).Load }
+	cools := func(to Standing) bool { return Cools(load(from.ID), to.Load, l.Load, l.Limits) }
+	if slices.ContainsFunc(l.members, func(s *spot) bool { return s.Region == from.Region && cools(l.nodes(s.ID)) }) {
+		return Move{}, false // The lease can go there, with nothing to copy.
+	}
 	to := l.pickAmong(from.Region, without(l.members, i), wholeRing, load, func(to Standing) bool {
-		return !to.Burdened && to.Peers <= maxPeers && Cools(load(from.ID), to.Load, l.Load, l.Limits)
+		return !to.Burdened && to.Peers <= maxPeers && cools(to)
 	})
 	if to == nil {
 		return Move{}, false
@@ -87,7 +94,7 @@ func (l *layout) lighten() (best Move, found bool) {
 	for i, s := range l.members {
 		others := without(l.members, i)
 		to := l.pickAmong(s.Region, others, nearbyArc, bytes, func(to Standing) bool {
-			return !to.Burdened && Lightens(l.nodes(s.ID).Bytes, to.Bytes, l.Bytes, l.Limits)
+			return !to.Burdened && Lightens(l.nodes(s.ID), to, l.Bytes, l.Limits)
 		})
 		if to != nil && !l.pinned(s) && l.stretch(to, others) <= l.stretch(s, others) && bytes(s.ID)-bytes(to.ID) > widest {
 			best, found, widest = Move{Add: to.Node, Remove: s.ID, Reason: Heavy}, true, bytes(s.ID)-bytes(to.ID)

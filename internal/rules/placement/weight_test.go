@@ -31,7 +31,7 @@ func (m weighted) settle() (moves int, most Weight) {
 	count := func(desc *ranges.Descriptor, times int) {
 		for i, r := range desc.Replicas {
 			node, w := nodes[r.Node], m.weights[desc.ID]
-			node.Replicas, node.Bytes, node.Room = node.Replicas+times, node.Bytes+int64(times)*w.Bytes, 1<<40
+			node.Replicas, node.Bytes, node.Room = node.Replicas+times, node.Bytes+int64(times)*w.Bytes, 40*testLimits.Bytes
 			if i == 0 {
 				node.Load += times * w.Load
 			}
@@ -47,6 +47,14 @@ func (m weighted) settle() (moves int, most Weight) {
 		}
 		for i, desc := range m.descs {
 			w := m.weights[desc.ID]
+			// The keeper moves a lease within its region long before a replica may move.
+			if j := slices.IndexFunc(desc.Replicas, func(r ranges.Replica) bool {
+				return r.Region == desc.Replicas[0].Region && w.Load > 0 && Cools(nodes[desc.Replicas[0].Node].Load, nodes[r.Node].Load, w.Load, testLimits)
+			}); j > 0 {
+				count(desc, -1)
+				desc.Replicas[0], desc.Replicas[j] = desc.Replicas[j], desc.Replicas[0]
+				count(desc, 1)
+			}
 			r := Range{Desc: desc, Preferred: m.homes[i], Bytes: w.Bytes, Load: w.Load, Holder: desc.Replicas[0].Node, Limits: testLimits, ForLoad: true, ForBytes: true}
 			if move, ok := topology.Next(r, func(id ranges.NodeID) Standing { return nodes[id] }); ok {
 				count(desc, -1)
