@@ -43,6 +43,12 @@ A backup leaves the machine, and is written once, so it gets GCM. Restores read 
 
 Alternating runs on a quiet machine could not show a difference of that size. With 150 entries for each of 4,500 merchants, a request of `night` at 16,000 a second cost 365, 407 and 443 µs without a key, and 452, 450 and 330 with one. One of `day` at 45,000 cost 149, 177 and 174, against 191, 174 and 137. The cores were nearly full, and `day` was held in one run without a key and in two with one.
 
+## Three ways to lose everything
+
+- **An old `keys` file, with its key.** Copies that differ were taken for a crash during a rotation, and the one that opened was saved over both. That destroyed the only copy of the newest data key. A start now reads every file's header first, as Pebble does for its tables anyway. A note of the newest key in the identity would be quicker, but the identity can be put back too.
+- **A command that makes a key up**, such as `openssl rand -hex 32`, worked until the first restart. A new key is now asked for twice.
+- **Any output of 32 bytes** was a key, even a complaint. Text of that length is now refused.
+
 ## A wrong guess
 
 The ring was first read before the node opened its ports. A node on a stalled disk then answered no probe, which `TestANodeAnswersWhileItsDiskAndLogAreStalled` caught.

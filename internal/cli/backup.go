@@ -78,6 +78,11 @@ the same URL and each with its own --shard. The result is one backup.
 		if encrypted && len(opts.Keys) == 0 && !*unencrypted && !continuous.forget {
 			return usagef(cmd, "the cluster is encrypted, so give the backup a key with --key-file or --key-command, or say --unencrypted")
 		}
+		if len(opts.Keys) > 0 {
+			if err := flags.keys[0].Confirm(cmd.Context(), opts.Keys[0]); err != nil {
+				return err
+			}
+		}
 		defer windDownOnHangUp(cmd)()
 		switch {
 		case continuous.forget:

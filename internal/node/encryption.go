@@ -27,7 +27,16 @@ func (p *process) unlock(ctx context.Context) (crypt.Keys, error) {
 	if err != nil {
 		return nil, err
 	}
-	return keys, p.readRing(keys)
+	if err := p.readRing(keys); err != nil || len(keys) == 0 {
+		return nil, err
+	}
+	if err := p.encrypting.CheckRing(); err != nil {
+		return nil, fmt.Errorf("data directory %s: %w", p.cfg.Dir, err)
+	}
+	if wrapper, _ := p.encrypting.KeyIDs(); wrapper == keys[0].ID() {
+		return keys, nil
+	}
+	return keys, p.cfg.Keys[0].Confirm(ctx, keys[0])
 }
 
 func (p *process) readRing(keys crypt.Keys) error {

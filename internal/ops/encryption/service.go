@@ -88,8 +88,11 @@ func (s *Service) Rotate(ctx context.Context, _ *api.RotateKeysRequest) (*api.No
 		return nil, status.Error(codes.Unavailable, "the node is starting or stopping")
 	}
 	keys, err := crypt.ReadKeys(ctx, s.cfg.Sources[:1])
+	if err == nil {
+		err = s.cfg.Sources[0].Confirm(ctx, keys[0])
+	}
 	if err != nil {
-		return nil, status.Errorf(codes.FailedPrecondition, "the node keeps its key, since it cannot read %v", err)
+		return nil, status.Errorf(codes.FailedPrecondition, "the node keeps its key, since it cannot use %v", err)
 	}
 	if err := s.cfg.Files.Rotate(keys[0]); err != nil {
 		return nil, fmt.Errorf("cannot save the key ring, so keep the old key until a rotation succeeds: %w", err)

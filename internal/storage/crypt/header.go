@@ -22,6 +22,8 @@ const (
 	headerPages = 2 * pageBytes
 )
 
+var errNotInRing = errors.New("is not in the file 'keys', which must be older than it or from another directory: put the right one back")
+
 type header struct {
 	Key  KeyID
 	Salt [saltBytes]byte
@@ -72,7 +74,7 @@ func (r *ring) readCipher(file io.ReaderAt) (*fileCipher, error) {
 		}
 		// In a file that is not encrypted, a user's value can lie where the second header would.
 		if page == 0 {
-			return nil, fmt.Errorf("its data key %v is not in the file 'keys', which must be older than it or from another directory: put the right one back", h.Key)
+			return nil, fmt.Errorf("its data key %v %w", h.Key, errNotInRing)
 		}
 	}
 	return nil, nil

@@ -121,6 +121,19 @@ func ReadKeys(ctx context.Context, sources []Source) (keys Keys, _ error) {
 	return keys, nil
 }
 
+// Confirm comes before anything is entrusted to a key that s has given. A command that
+// makes a key up, or prints a token in its place, would never give that key again.
+func (s Source) Confirm(ctx context.Context, key Key) error {
+	if s.File != "" {
+		return nil
+	}
+	again, err := ReadKeys(ctx, []Source{s})
+	if err == nil && again[0] != key {
+		err = errors.New("--key-command: it prints another key each time, so nothing could be read again: save one key, and have the command print that")
+	}
+	return err
+}
+
 func (s Source) readFile(context.Context) ([]byte, error) {
 	f, err := os.Open(s.File)
 	if err != nil {
@@ -151,8 +164,10 @@ func (b *shortBuffer) Write(p []byte) (int, error) {
 }
 
 // parseKey takes 32 bytes as they are, or as text in hexadecimal or base64. The lengths tell these apart.
+// Random bytes are all text once in 10^13 keys, so 32 bytes of text are a message, a password or half a key.
 func parseKey(content []byte) (Key, error) {
-	if len(content) == keyBytes {
+	notText := func(b byte) bool { return (b < ' ' || b > '~') && b != '\n' && b != '\r' && b != '\t' }
+	if len(content) == keyBytes && slices.ContainsFunc(content, notText) {
 		return Key(content), nil
 	}
 	decoded, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), content) // What is not text fails below.

@@ -33,6 +33,8 @@ func TestAKeyIsReadHoweverItWasSaved(t *testing.T) {
 		"empty":              {"", false},
 		"bytes and a return": {string(key[:]) + "\n", false},
 		"128 bits":           {digits[:32] + "\n", false},
+		"128 bits, unended":  {digits[:32], false},
+		"a message":          {"error: the vault is now sealed.\n", false},
 		"a password":         {"correct horse battery staple\n", false},
 	} {
 		if got, err := parseKey([]byte(c.content)); (err == nil) != c.ok || c.ok && got != key {
@@ -52,6 +54,31 @@ func TestAKeyCommandSaysWhyItFailed(t *testing.T) {
 	_, err := ReadKeys(t.Context(), []Source{{Command: "echo access denied >&2; exit 3 # token"}})
 	if err == nil || !strings.Contains(err.Error(), "access denied") || strings.Contains(err.Error(), "token") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestACommandMustPrintTheSameKeyTwice(t *testing.T) {
+	for command, ok := range map[string]bool{"echo " + strings.Repeat("ab", keyBytes): true, "head -c 32 /dev/urandom": false} {
+		s := Source{Command: command}
+		if err := s.Confirm(t.Context(), must(ReadKeys(t.Context(), []Source{s}))[0]); (err == nil) != ok {
+			t.Errorf("%s: %v", command, err)
+		}
+	}
+}
+
+func TestARingThatIsOlderThanTheFilesIsNoticed(t *testing.T) {
+	mem, before, after := vfs.NewMem(), NewKey(), NewKey()
+	c := open(t, mem, before)
+	old := must(disk.ReadFile(mem, "d/keys"))
+	check(t, errors.Join(c.Rotate(after), disk.WriteFile(c, table, []byte("new")), disk.WriteFile(mem, "d/keys", old)))
+	check(t, open(t, mem, after).CheckRing())
+	check(t, open(t, mem, before, after).CheckRing())
+	if wrong, ok := errors.AsType[*WrongKeyError](open(t, mem, before).CheckRing()); !ok || wrong.Needed != after.ID() {
+		t.Errorf("with one old copy and its key: %v", wrong)
+	}
+	check(t, disk.WriteFile(mem, "d/keys.spare", old))
+	if err := open(t, mem, after, before).CheckRing(); !errors.Is(err, errNotInRing) {
+		t.Errorf("with two old copies: %v", err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package crypt
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,9 +32,29 @@ type Stored struct {
 }
 
 // Files lists the files that have content and should be encrypted, whether or not they are.
-func (c *FS) Files() ([]Stored, error) { return c.appendFiles(nil, c.dir) }
+// It goes on past those that it cannot read.
+func (c *FS) Files() ([]Stored, error) {
+	var files []Stored
+	var first error
+	c.walk(c.dir, func(f Stored, err error) {
+		if first = cmp.Or(first, err); err == nil {
+			files = append(files, f)
+		}
+	})
+	return files, first
+}
 
-func (c *FS) appendFiles(files []Stored, path string) ([]Stored, error) {
+// CheckRing fails if a file needs a data key that the ring lacks. Saving such a ring could destroy the only copy of that key.
+func (c *FS) CheckRing() (lack error) {
+	c.walk(c.dir, func(_ Stored, err error) {
+		if errors.Is(err, errNotInRing) {
+			lack = cmp.Or(c.ring.Load().unopened, err)
+		}
+	})
+	return lack
+}
+
+func (c *FS) walk(path string, visit func(Stored, error)) {
 	info, err := c.FS.Stat(path)
 	switch {
 	case err != nil:
@@ -42,20 +63,18 @@ func (c *FS) appendFiles(files []Stored, path string) ([]Stored, error) {
 		var names []string
 		names, err = c.List(path)
 		for _, name := range names {
-			if files, err = c.appendFiles(files, filepath.Join(path, name)); err != nil {
-				break
-			}
+			c.walk(filepath.Join(path, name), visit)
 		}
 	case info.Mode().IsRegular() && info.Size() > 0:
 		var found content
 		if found, err = c.openContent(path); err == nil {
-			files, err = append(files, Stored{path, info.Size(), found.key()}), found.stored.Close()
+			visit(Stored{path, info.Size(), found.key()}, found.stored.Close())
 		}
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil // It has been removed since it was listed.
+	// A file may have been removed since it was listed.
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		visit(Stored{}, err)
 	}
-	return files, err
 }
 
 func (c *FS) openContent(name string) (content, error) {

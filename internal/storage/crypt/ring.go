@@ -36,6 +36,8 @@ type ring struct {
 	wrapper KeyID
 	// data ends with the key for new files. None is ever dropped, so no race with a rename can orphan a file.
 	data []dataKey
+	// unopened names the key that the other copy needs, if that was not given.
+	unopened error
 }
 
 type dataKey struct {
@@ -55,7 +57,7 @@ func (r *ring) current() dataKey { return r.data[len(r.data)-1] }
 // rotated returns a ring with one more data key.
 func (r *ring) rotated(wrapper Key) *ring {
 	key := NewKey()
-	return &ring{wrapper.ID(), append(slices.Clip(r.data), dataKey{key.ID(), key})}
+	return &ring{wrapper: wrapper.ID(), data: append(slices.Clip(r.data), dataKey{key.ID(), key})}
 }
 
 func (r *ring) save(files vfs.FS, dir string, wrapper Key) error {
@@ -98,7 +100,7 @@ func loadRing(files vfs.FS, dir string, keys Keys) (*ring, error) {
 	}
 	newest := slices.MaxFunc(opened, func(a, b *ring) int { return len(a.data) - len(b.data) })
 	if len(opened) < len(ringNames) || opened[0].wrapper != opened[1].wrapper || !slices.Equal(opened[0].data, opened[1].data) {
-		newest.wrapper = KeyID{}
+		newest.wrapper, newest.unopened = KeyID{}, wrongKey
 	}
 	return newest, nil
 }
