@@ -192,3 +192,14 @@ func TestReleasingLostKeysStartsANewBase(t *testing.T) {
 	old.expect(0, "which the cluster had lost", "restore", "--check", dir, "--at", windows[0].To.Format(backup.TimeLayout))
 	old.expect(0, "is whole", "restore", "--check", dir, "--at", windows[1].From.Format(backup.TimeLayout))
 }
+
+func TestAContinuousBackupNamesTheKeyThatItNeeds(t *testing.T) {
+	c, dir := startNodes(t, "east", ""), t.TempDir()
+	c.create(layout)
+	stop := c.follow(dir, "--key-command=echo "+strings.Repeat("ab", 32))
+	for len(must(filepath.Glob(filepath.Join(dir, "continuous")))(t)) == 0 && !t.Failed() {
+		time.Sleep(20 * time.Millisecond)
+	}
+	stop()
+	c.expect(1, "it is encrypted with key", "restore", "--check", dir, "--key-command=echo "+strings.Repeat("cd", 32))
+}

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"reflect"
 	"slices"
 	"sync/atomic"
@@ -78,8 +79,8 @@ func Verify(ctx context.Context, location string, opts Options, progress *Progre
 	}
 	v, err := verify(ctx, store, opts, progress)
 	if errors.Is(err, errNoManifest) {
-		if _, err := objects.Get(ctx, store, identityName); err == nil {
-			return nil, unusable(ctx, ErrContinuous)
+		if _, err := objects.Get(ctx, store, identityName); !errors.Is(err, fs.ErrNotExist) {
+			return nil, unusable(ctx, cmp.Or(err, ErrContinuous))
 		}
 	}
 	return v, unusable(ctx, err)
