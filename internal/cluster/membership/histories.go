@@ -118,14 +118,18 @@ func (v *View) has(stored Node) bool {
 }
 
 // leadsTo reports whether records, those stored from v's version on, carry on from v's latest change by ordinary
-// ones. That change is the first of them, unless a later one of the same node has replaced it. A recovery leaps.
+// ones. That change is the first of them, unless a later one of the same node has replaced it. A recovery leaps,
+// though from a version that may be below v's.
 func (v *View) leadsTo(records []Node) bool {
 	i := slices.IndexFunc(v.Nodes, func(n Node) bool { return n.Version == v.Version })
-	if i < 0 || v.Version == 0 || len(records) == 0 || records[len(records)-1].Version >= v.Version+reseeded {
+	if i < 0 || v.Version == 0 || len(records) == 0 || records[len(records)-1].Version >= v.Version+reseeded/2 {
 		return false
 	}
 	if records[0].Version == v.Version {
 		return v.has(records[0])
 	}
-	return slices.ContainsFunc(records, func(n Node) bool { return n.ID == v.Nodes[i].ID && n.Directory == v.Nodes[i].Directory })
+	latest := v.Nodes[i]
+	return slices.ContainsFunc(records, func(n Node) bool {
+		return n.ID == latest.ID && n.Directory == latest.Directory && (n.Lost || !latest.Lost)
+	})
 }

@@ -44,3 +44,19 @@ func TestTheNextNodeID(t *testing.T) {
 		}
 	}
 }
+
+func TestAnotherHistoryDoesNotPassForTheNextChanges(t *testing.T) {
+	cached := &View{Version: 50, Nodes: []Node{{ID: 1, Version: 50, Marks: Marks{Lost: true}}}}
+	for name, c := range map[string]struct {
+		stored Node
+		want   bool
+	}{
+		"a later change":                  {Node{ID: 1, Version: 51, Marks: Marks{Lost: true}}, true},
+		"one that forgets a loss":         {Node{ID: 1, Version: 51}, false},
+		"a recovery from an earlier copy": {Node{ID: 1, Version: 40 + reseeded, Marks: Marks{Lost: true}}, false},
+	} {
+		if got := cached.leadsTo([]Node{c.stored}); got != c.want {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}
