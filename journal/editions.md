@@ -48,6 +48,11 @@ With the probe mended and the mirror not, 90 nodes still had 214 open files, and
 
 **There is no figure for 300 processes.** On 32 cores they formed in each of six runs, the old build in 24 to 33 s, but the runs' time limit came before the counts.
 
+## What the neighbourhood hid
+
+A node that was not read counted as resting, and a repair waits for a resting node. So a dead node of a lost region could not be decommissioned once the region was larger than a neighbourhood. Such nodes now count as lost with the rest.
+And a holder that was leaving together with all its peers had no place on any ring, so it read nobody and moved nothing. It now reads every node.
+
 ## What still grows
 
 - Every node writes a heartbeat to the liveness range each 5 s. At 1,000 nodes its holder has 1,000 connections, and 400 requests a second.

@@ -77,7 +77,11 @@ func assess(self ranges.NodeID, view *membership.View, live membership.Liveness,
 			continue
 		}
 		if live.Unread[node.ID] {
+			// If it were only resting, a lost region's decommissioned nodes would wait for it for ever.
 			c.nodes[node.ID] = placement.Standing{Condition: placement.Resting}
+			if regions[node.Region].live == 0 {
+				c.nodes[node.ID] = placement.Standing{Condition: placement.Lost}
+			}
 			continue
 		}
 		heartbeat, reported := live.Heartbeats[node.ID]

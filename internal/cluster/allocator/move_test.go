@@ -308,3 +308,44 @@ func TestAHolderReadsAndUsesOnlyItsNeighbourhood(t *testing.T) {
 		}
 	}
 }
+
+// readNeighbourhood leaves node 1 with only the heartbeats that it would have read.
+func (w *world) readNeighbourhood() {
+	_, w.live.Unread = neighbourhood(w.view, 1, w.peers)
+	for id := range w.live.Unread {
+		delete(w.live.Heartbeats, id)
+	}
+}
+
+func TestARangeLeavesNodesWhosePeersAreAllLeavingToo(t *testing.T) {
+	w, r := newWorld(12), held(1, "1 4 2 5 3")
+	leaving(1, 2, 3, 4, 5)(w)
+	for _, f := range r.Followers {
+		hears(f.Replica.Node, true)(w)
+	}
+	w.readNeighbourhood()
+	if p := planMove(&r, w.cluster(), &flow{}, waited{}); p.action != takeStep {
+		t.Errorf("the plan is %v", p)
+	}
+}
+
+func TestANodeOfALostRegionIsDecommissionedHoweverLargeThatIs(t *testing.T) {
+	for _, nodes := range []int{9, 90, 999} {
+		w := newWorld(nodes)
+		topology, _ := w.view.Topology()
+		desc := &ranges.Descriptor{ID: 1, Replicas: topology.NewDealer().Deal([]string{"east"})}
+		for id := ranges.NodeID(3); int(id) <= nodes; id += 3 {
+			dead(id)(w)
+		}
+		for _, member := range desc.Replicas[1:] {
+			if hears(member.Node, member.Region != "west")(w); member.Region == "west" {
+				leaving(member.Node)(w)
+			}
+		}
+		w.readNeighbourhood()
+		r := heldAs(desc, func(id ranges.NodeID) bool { return regionOf(id) != "west" })
+		if p := planMove(&r, w.cluster(), &flow{}, waited{}); p.action != takeStep {
+			t.Errorf("with %d nodes, the plan is %v", nodes, p)
+		}
+	}
+}

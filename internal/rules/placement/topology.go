@@ -79,6 +79,7 @@ func NewTopology(nodes []Node, nearness Nearness) (*Topology, error) {
 func (t *Topology) Regions() []string { return t.regions }
 
 // Near divides the nodes into those within two windows of any of the given ones, in every region, and the rest.
+// If none of the given ones is in t, as when they are all leaving, every node is near.
 func (t *Topology) Near(around []ranges.NodeID) (near []ranges.NodeID, far map[ranges.NodeID]bool) {
 	far = make(map[ranges.NodeID]bool, len(t.spots))
 	for id := range t.spots {
@@ -99,6 +100,9 @@ func (t *Topology) Near(around []ranges.NodeID) (near []ranges.NodeID, far map[r
 				}
 			}
 		}
+	}
+	if len(near) == 0 {
+		return slices.Sorted(maps.Keys(far)), nil
 	}
 	return near, far
 }
