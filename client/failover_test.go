@@ -348,6 +348,17 @@ func TestErrorsTellWhetherAWriteMayHaveHappened(t *testing.T) {
 	}
 }
 
+func TestAWriteIsNotInvalidBecauseTheClocksDisagree(t *testing.T) {
+	c, kv := start(t)
+	for _, n := range c.nodes {
+		n.set(false, func(req *api.Request, done func(*api.Response), _ func(func(*api.Response))) {
+			done(&api.Response{Error: &api.Error{Code: api.Code_CODE_INVALID, IdUnixMilli: req.Id.UnixMilli - time.Hour.Milliseconds()}})
+		})
+	}
+	_, err := kv.Do(t.Context(), increment)
+	wantError(t, err, client.ErrUnavailable)
+}
+
 func TestWriteThatReachedNoNodeDidNotHappen(t *testing.T) {
 	c, kv := start(t)
 	for _, n := range c.nodes {

@@ -126,7 +126,10 @@ func (r *Router) refused(a *attempt, refusal *api.Error, now clock.Mono) {
 			r.retry(c, now)
 			return
 		}
-		c.fault.code, c.fault.op, c.fault.part, c.fault.idUnixMilli = refusal.Code, refusal.Op, refusal.Part, refusal.IdUnixMilli
+		// If the time of the router's own ID is all that is invalid, the caller has nothing to correct.
+		if refusal.Code != api.Code_CODE_INVALID || refusal.IdUnixMilli == 0 || c.req.Id != nil {
+			c.fault.code, c.fault.op, c.fault.part, c.fault.idUnixMilli = refusal.Code, refusal.Op, refusal.Part, refusal.IdUnixMilli
+		}
 		r.fail(c, nil)
 	default:
 		r.fail(c, nil)
