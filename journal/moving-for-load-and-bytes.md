@@ -18,6 +18,7 @@ One score that mixes count, bytes and load needs weights, and a noisy load would
 The trigger for load needs both a rate and a shortage of CPU. A machine whose host withholds CPU looks full, and copying ranges off it is the wrong cure for that. The price is that small machines need a lower `--split-load`.
 The rate alone was the first rule, but 1,600,000 requests a second put the average node of 90 at more than twice that rate. Under Zipf traffic some neighbour is always a third cooler, so nodes with CPU to spare would have copied their busiest ranges.
 Bytes had the same flaw. One busy merchant opens a gap of four ranges within minutes, however empty the disks are. The results below are from before these conditions were added, as was the model's table.
+Nine nodes with CPU to spare and `--split-load 20` took `day` at 900 a second for two minutes. They installed 67 snapshots without the conditions and none with them, in one run each.
 
 Moves for bytes keep to the window. All regions have the same slope, so a range walks. That does not work for load, which only the home region has: the other three replicas hold the range within three nodes.
 Moving those first would take up to five copies before the holder was relieved. So a move for load may stretch a range, towards a node with at most 24 peers, and the usual tidying then brings the others along.
