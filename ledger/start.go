@@ -32,7 +32,7 @@ func (l *Ledger) StartPost(ctx context.Context, m Merchant, p Posting, done func
 	if p.Floor != nil {
 		p.Floor = new(*p.Floor)
 	}
-	if p.Check(m) != nil || !l.typed() {
+	if p.Check(m) != nil || !l.typed() || l.checkEffective(ctx, p.Effective) != nil {
 		go func() { done(l.Post(ctx, m, p)) }()
 		return
 	}

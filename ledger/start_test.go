@@ -41,6 +41,9 @@ func TestStartedCallsAnswerAndStoreAsWaitingOnesDo(t *testing.T) {
 					if r.IntN(20) == 0 {
 						p.ID = ""
 					}
+					if step%8 == 0 {
+						p.Effective = []Date{-1, 20_000, LastDate + 1}[step/8%3]
+					}
 					if r.IntN(3) == 0 {
 						p.Floor = new(int64(0))
 					}
