@@ -25,8 +25,8 @@ type guardedView struct {
 }
 
 func (v guardedView) Get(key []byte) (Record, error) {
-	if span, lost := v.lost.Find(key); lost {
-		return Record{}, keysLost(span)
+	if _, lost := v.lost.Find(key); lost {
+		return Record{}, keysLost(fmt.Sprintf("%q is among keys that", key))
 	}
 	return v.View.Get(key)
 }
@@ -53,11 +53,13 @@ func (v guardedView) Scan(span keys.Span, reverse bool, visit func([]byte, Recor
 			return err
 		}
 	}
-	return keysLost(nearest)
+	asked, _ := span.Cut(nearest)
+	return keysLost(fmt.Sprintf("the keys in %v", asked))
 }
 
-func keysLost(span keys.Span) error {
-	return undo(api.Code_CODE_KEYS_LOST, fmt.Sprintf("the keys in %v are lost, and stay unavailable until an operator restores or releases them: see 'leasekeeper lost list'", span))
+// keysLost names only keys that were asked for, since the bounds of a loss may be outside the caller's rights.
+func keysLost(which string) error {
+	return undo(api.Code_CODE_KEYS_LOST, which+" are lost, and stay unavailable until an operator restores or releases them: see 'leasekeeper lost list'")
 }
 
 // LossSpan returns the keys that an import marks as lost, or as lost no longer.

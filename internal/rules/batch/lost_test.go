@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"strings"
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
@@ -58,6 +59,22 @@ func TestABatchFailsExactlyIfItDependsOnALostKey(t *testing.T) {
 		}
 		for key := range e.Writes() {
 			t.Errorf("%s wrote %q", name, key)
+		}
+	}
+}
+
+func TestARefusalForLostKeysNamesOnlyThoseAskedFor(t *testing.T) {
+	lost := keys.NewSet(keys.Span{Start: []byte("a secret"), End: []byte("z secret")})
+	for want, op := range map[string]*api.Op{
+		`"m" is among keys that are lost`: get("m"),
+		`the keys in ["m", "n") are lost`: scan("m", "n", false),
+		`the keys in ["p", "q") are lost`: scan("p", "q", true),
+	} {
+		var e Evaluator
+		resp := new(api.Response)
+		err := e.Run(then(op), Guard(new(mapView), lost), keys.Span{}, 2, resp)
+		if said := resp.Error.GetMessage(); err != nil || !strings.Contains(said, want) || strings.Contains(said, "secret") {
+			t.Errorf("got %q, %v, and want %s", said, err, want)
 		}
 	}
 }
