@@ -137,6 +137,8 @@ class Ledger {
     this.#options = { hedgeMs, timeoutMs };
     this.#nodes = addresses.map((address) => new Service(address, credentials, {
       'grpc.max_reconnect_backoff_ms': 1000,
+      // A connection that clients shared would fail a new one's first calls, if it had lately failed for another.
+      'grpc.use_local_subchannel_pool': 1,
       // Only a ping finds a connection that a firewall has forgotten. It may wait behind a call's whole upload.
       'grpc.keepalive_time_ms': pingMs, 'grpc.keepalive_timeout_ms': timeoutMs, 'grpc.keepalive_permit_without_calls': 1,
     }));

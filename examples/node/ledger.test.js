@@ -81,6 +81,26 @@ for (const [method, request, slow, quick, want, slowMs = 600] of [
   });
 }
 
+test('a new client does not inherit the failure of an earlier one at its address', async (t) => {
+  let up = false;
+  const proxy = net.createServer(), via = async (port) => {
+    proxy.on('connection', (socket) => {
+      if (up) socket.on('error', () => {}).pipe(net.connect(port, '127.0.0.1').on('error', () => {})).pipe(socket);
+      else socket.destroy();
+    });
+    await promisify(proxy.listen).call(proxy, 0, '127.0.0.1');
+    return proxy.address().port;
+  };
+  t.after(() => proxy.close());
+  const options = { timeoutMs: 5000 };
+  const earlier = await connect(t, 0, { servers: 1, via, options, more: () => ({ Transfer: answering(0, 'currency') }) });
+  await assert.rejects(earlier.call('Transfer', payment, { timeoutMs: 300 }), { kind: 'outcome-unknown' });
+  up = true;
+  const books = new Ledger([`127.0.0.1:${proxy.address().port}`], options);
+  t.after(() => books.close());
+  await assert.rejects(books.transfer(payment), { kind: 'currency' });
+});
+
 // counting returns a client of nodes whose transfers take the given times, and the number of copies that they have had.
 async function counting(t, msAt, options) {
   const had = { copies: 0 };
