@@ -144,13 +144,7 @@ func (c *call) late(needed time.Duration, now clock.Mono) bool {
 	return len(c.joiners) == 0 && c.timeLeft(now) < min(needed, now.Sub(c.started))
 }
 
-func (c *call) timeLeft(now clock.Mono) time.Duration {
-	left := c.deadline.Sub(now)
-	if deadline, set := c.ctx.Deadline(); set {
-		left = min(left, time.Until(deadline))
-	}
-	return left
-}
+func (c *call) timeLeft(now clock.Mono) time.Duration { return c.deadline.Sub(now) }
 
 func (f *flow) Len() int { return len(f.attempts) }
 

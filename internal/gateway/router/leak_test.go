@@ -47,7 +47,7 @@ func TestCallsThatEndUnansweredLeaveNothingBehind(t *testing.T) {
 					synctest.Wait()
 				}
 				time.Sleep(timeout - sweepEvery)
-				if h := holdingsOf(r); min(h.Joined, h.Left, h.Flying, h.Held, h.Backlog, h.Windows) == 0 {
+				if h := holdingsOf(r); min(h.Joined, h.Left, h.Flying, h.Held, h.Backlog, h.Windows, h.Deadlines) == 0 {
 					n.t.Errorf("the calls are not waiting in every way that they can: %+v", h)
 				}
 				if errors.Is(cause, context.Canceled) {
@@ -73,6 +73,7 @@ func TestCallsThatEndUnansweredLeaveNothingBehind(t *testing.T) {
 type holdings struct {
 	Calls, Joined, Left, Pending, Queued    int
 	Flying, Held, Backlog, Windows, Lookups int
+	Deadlines                               int
 	Sweeping                                bool
 }
 
@@ -90,5 +91,6 @@ func holdingsOf(r *Router) holdings {
 		h.Joined += len(c.joiners)
 		h.Left += len(c.left)
 	}
+	h.Deadlines = len(slices.Concat(r.deadlines.slots[:]...))
 	return h
 }

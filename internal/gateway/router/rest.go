@@ -6,7 +6,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 )
 
-// A call that no node has been sent rests: sweeps leave it alone until its time is up, or until something
+// A call that no node has been sent rests: sweeps leave it alone until it is to wake, or until something
 // happens to its node, its flow's lease or the call that it has joined. A backlog then costs the router next to nothing.
 
 const (
@@ -67,7 +67,7 @@ func (r *Router) rest(c *call, now clock.Mono) {
 		return
 	}
 	w := &r.resting
-	end := min(tickOf(min(until, now.Add(c.timeLeft(now)))), w.next+tick(len(w.slots))-1)
+	end := min(tickOf(until), w.next+tick(len(w.slots))-1)
 	if end < w.next || end <= tickOf(now) {
 		return
 	}

@@ -47,6 +47,7 @@ type Router struct {
 	destinationsKept int                            // by the last forgetDeparted
 	calls            roster                         // unfinished and not resting
 	resting          resting
+	deadlines        deadlines
 	ended            *call          // finished, with callbacks that unlock has yet to run
 	roused           []*destination // with goroutines that unlock has yet to wake
 	gateways         gateways
@@ -117,15 +118,18 @@ func (r *Router) start(c *call) { r.startWithin(r.cfg.Timeout, c) }
 
 // startWithin takes the limit for a call whose context has none.
 func (r *Router) startWithin(limit time.Duration, c *call) {
+	switch end, set := c.ctx.Deadline(); {
+	case set && c.relayed:
+		limit = min(time.Until(end), forwardTimeout)
+	case set:
+		limit = time.Until(end)
+	case c.relayed:
+		limit = forwardTimeout
+	}
 	now := r.monotonic()
 	c.shape, c.err = batch.Check(c.req)
-	c.started, c.deadline, c.timeout = now, clock.Never, firstTimeout
+	c.started, c.deadline, c.timeout = now, now.Add(min(limit, clock.Never.Sub(now))), firstTimeout
 	c.fault = fault{code: api.Code_CODE_UNAVAILABLE, message: "the request was not sent"}
-	if c.relayed {
-		c.deadline = now.Add(forwardTimeout)
-	} else if _, set := c.ctx.Deadline(); !set {
-		c.deadline = now.Add(limit)
-	}
 	r.submit(c)
 }
 
@@ -143,7 +147,7 @@ func (r *Router) begin(c *call, now clock.Mono) {
 	case len(r.calls)+r.resting.count > maxCalls:
 		r.refuse(c, api.Code_CODE_OVERLOADED, fmt.Sprintf("%d requests are already in flight", maxCalls))
 	default:
-		if !r.joinUnsent(c) {
+		if r.deadlines.add(c); !r.joinUnsent(c) {
 			r.dispatch(c, now)
 		}
 		r.startSweeping(now)
