@@ -43,10 +43,14 @@ At 23,000 a second, one run of the old generator stayed 3 s behind and answered 
 **The limit** is about 4 µs. A request brings 4 KB of lists on average, which must be compared and in part decrypted, and needs two lookups and a share of a frame. So we are at five times that.
 With 15 nodes and 14,000 requests a second a request costs 42 to 45 µs, against 46 to 50 before. Over a third of that is system calls and wake-ups for frames of one or two requests, and it shrinks by itself once the cores are full. Nothing else in the profile has over 5%.
 
-## What it costs
+## Calls that ended late
 
-A started call has no goroutine to see its deadline pass, so only a sweep ends it. In `TestOverload`, on a busy machine, calls with a timeout of 3 s ended after up to 4.2 s, or 5.8 with a client that keeps no window. That was not traced.
-The likely cause is that a sweep takes the lock for only a third of the time, and looks at the wheel only when it begins a pass.
+A started call has no goroutine to see its deadline pass, so at first only a sweep's look ended it. In `TestOverload`, on a busy machine, a timeout of 3 s then ended after up to 5.8 s.
+A trace showed passes of up to 860 ms over 80,000 calls, of which two thirds were pauses. A resting call was woken only when a pass began, and perhaps just before its deadline, so it could need two.
+
+Deadlines now have a timing wheel of their own, which every slice of a sweep turns. That took 2.1 s of CPU in three floods of 15 s, nearly all of it to fail the calls.
+
+**The wheel alone made things worse at times.** Ending calls counted as a slice's work, so it doubled the pause, in which yet more fell due. One pass took 5.7 s. The pause is now 20 ms at most.
 
 ## What failed
 
