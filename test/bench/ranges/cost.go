@@ -13,6 +13,9 @@ import (
 // settle lets the leases of a new cluster be renewed once.
 const settle = 6 * time.Second
 
+// fewMoves is how many leases may move in a phase that counts as idle.
+const fewMoves = 20
+
 // A phase is an event and the time after it. Each is long enough for its work to end.
 type phase struct {
 	name   string
@@ -70,6 +73,11 @@ func measurePhases(ctx context.Context, ranges int) (all []spent, err error) {
 		}
 		for _, p := range phases {
 			s, err := c.measure(ctx, p)
+			// A new cluster evens out its leases, and those moves would count as the cost of renewals.
+			for err == nil && len(all) == 0 && s.acquisitions > fewMoves {
+				fmt.Printf("%.0f of %d leases moved, so the idle phase is repeated\n", s.acquisitions, ranges)
+				s, err = c.measure(ctx, p)
+			}
 			if err != nil {
 				return fmt.Errorf("%s with %d ranges: %w", p.name, ranges, err)
 			}
