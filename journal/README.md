@@ -40,6 +40,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [recovering-from-overload](recovering-from-overload.md) | Why a lost region and a thousand nodes stayed overloaded, and what ended it |
 | [cheaper-takeovers](cheaper-takeovers.md) | What a takeover costs for each range, what was cut, and why a successor was late |
 | [cohorts](cohorts.md) | Renewals with no review, a minority that sends nothing, and what an audit of shared decisions caught |
+| [rows](rows.md) | Each replica in one piece of memory, what a takeover and a return still cost, and which rules about lateness could go |
 | [leases-on-full-cores](leases-on-full-cores.md) | Why starved nodes collect garbage seldom, and a gate on late heartbeats that was not adopted |
 | [starved-cold-starts](starved-cold-starts.md) | Why nodes that share few cores never finished their first elections |
 | [planned-moves](planned-moves.md) | What a planned move of a lease costs a request, and how many leases a settled cluster moves |

@@ -7,7 +7,7 @@ Older journal entries, and the patches in `attempts/`, still use the old words. 
 | Old word | New word | In the code |
 |---|---|---|
 | vouch for, voucher | support, supporter | package `rules/support`, `peer.Supporters` |
-| tenure (in the store) | leader state | `replicas.LeaderState` in `leader.go`, `keeper.Phase` |
+| tenure (in the store) | leadership | `replicas.Leadership` in `leader.go`, `keeper.Phase` |
 | beat (of the loop) | tick | `health.Tick` |
 | quick beat | interval of quick heartbeats | `health.QuickInterval` |
 | beat (to the liveness range) | heartbeat | `membership.Heartbeat`, `HeartbeatEvery` |
