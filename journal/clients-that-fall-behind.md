@@ -52,6 +52,17 @@ Deadlines now have a timing wheel of their own, which every slice of a sweep tur
 
 **The wheel alone made things worse at times.** Ending calls counted as a slice's work, so it doubled the pause, in which yet more fell due. One pass took 5.7 s. The pause is now 20 ms at most.
 
+Four pairs of floods ran in turn, on four cores of a busy machine, at 24,000 requests a second:
+
+| Client | Worst wait before, s | After | Answered before, thousands | After |
+|---|---|---|---|---|
+| Usual, with disk pauses | 4.26, 3.85 | 3.15, 3.27 | 256, 284 | 280, 262 |
+| No window | 4.58 | 3.25 | 276 | 247 |
+| No window, with disk pauses | 3.62 | 3.38 | 287 | 253 |
+
+Three of the four pairs answered fewer afterwards, and the runs are too few and too noisy to say whether that is real. Service was normal 2 or 3 s after all eight, so late deadlines were not shown to slow recovery.
+A process that is starved still ends calls late. With the machine's load at 200, one flood had a wait of 8.4 s.
+
 ## What failed
 
 **Starting requests on half of the cores.** It left one goroutine to a generator with two. On a quiet machine with 32 cores, at 64,000 a second, that used 1.2 to 1.5 cores and stayed behind in two runs of three, in which the host withheld much CPU. The old generator recovered in two of its three.
