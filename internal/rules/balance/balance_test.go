@@ -189,8 +189,9 @@ func TestAPeerThatIsMuchSlowerThanItsNeighbourIsNotTheHeirOfARegion(t *testing.T
 		return leases[0].Heirs
 	}
 	// Whichever is first by policy needs no naming.
-	if a, b := heirsWith(25, 5, time.Minute), heirsWith(5, 25, time.Minute); !(a == lease.Heirs{2, 4} && b == lease.Heirs{} || a == lease.Heirs{} && b == lease.Heirs{2, 3}) {
-		t.Errorf("with one and then the other slower, the heirs are %v and %v", a, b)
+	both := [2]lease.Heirs{heirsWith(25, 5, time.Minute), heirsWith(5, 25, time.Minute)}
+	if both != [2]lease.Heirs{{2, 4}, {}} && both != [2]lease.Heirs{{}, {2, 3}} {
+		t.Errorf("with one and then the other slower, the heirs are %v", both)
 	}
 	for _, got := range []lease.Heirs{heirsWith(25, 25, time.Minute), heirsWith(5, 5, time.Minute), heirsWith(40, 5, time.Second), heirsWith(5, 40, time.Second)} {
 		if got != (lease.Heirs{}) {
