@@ -10,7 +10,8 @@ Five nodes wait up to 100 or 200 ms for each turn. Two are killed, and a link is
 
 1. **Each tick put its frames off.** A tick's frames wait up to 20 ms for its sync. The next tick set that time anew, whether or not they had gone. A node that ticked in every turn therefore sent frames only to peers for which it had messages.
    It has none for a peer that it takes for silent, so two such nodes never heard each other again. A tick now leaves alone the time of frames that are still owed.
-2. **A candidate ended its own election.** It waited for a round trip and its disk's usual sync, which leaves out the voters' waits for a core. It then asked again, in a new term. The wait now goes by its tail if that is longer.
+2. **A candidate ended its own election.** It waited for a round trip and its disk's usual sync, which leaves out the voters' waits for a core. It then asked again, in a new term. On a node that is short of CPU, the wait now goes by its tail if that is longer.
+   At first it did so on any node. Seed 8401543 then left a system range without a lease for 3 s, after a stall that had ended.
 
 ## Results
 

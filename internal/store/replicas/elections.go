@@ -178,6 +178,9 @@ func (r *Election) farthestTrip() (longest time.Duration) {
 // its votes could be back would end its own election, and on starved nodes would do so every time.
 func (r *Election) usualSync() time.Duration {
 	me := &r.set.Peers.Self
+	if !r.set.Loop.ShortOfCPU() {
+		return me.Disk.Usual() // The tail may be that of a stall which has ended.
+	}
 	return max(me.Disk.Usual(), me.Slowness.Promptness().Tail)
 }
 
