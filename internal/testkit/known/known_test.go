@@ -38,15 +38,28 @@ func TestALimitMustShow(t *testing.T) {
 const nameInTable = "(?m)^\\| `([a-z]+(?:-[a-z]+)+)` \\|"
 
 func TestTheKnownIssuesAreExactlyTheMarkedBugs(t *testing.T) {
-	expectListed(t, "Failure", map[string]string{"docs/known-issues.md": nameInTable, "README.md": "(?m)^- `([a-z-]+)`: "})
+	expectListed(t, "Failure", "docs/known-issues.md")
+}
+
+func TestTheReadmeNamesOnlyOpenIssues(t *testing.T) {
+	readme, readmeErr := os.ReadFile("../../../README.md")
+	issues, issuesErr := os.ReadFile("../../../docs/known-issues.md")
+	if err := errors.Join(readmeErr, issuesErr); err != nil {
+		t.Fatal(err)
+	}
+	for _, match := range regexp.MustCompile("(?m)^- (`[a-z-]+`): ").FindAllSubmatch(readme, -1) {
+		if !strings.Contains(string(issues), "| "+string(match[1])+" |") {
+			t.Errorf("%s is not a known issue", match[1])
+		}
+	}
 }
 
 func TestTheStatedLimitsAreExactlyTheAssertedOnes(t *testing.T) {
-	expectListed(t, "Limit", map[string]string{"docs/guarantees.md": nameInTable})
+	expectListed(t, "Limit", "docs/guarantees.md")
 }
 
-// expectListed compares the names that tests give to a function of this package with those that a pattern finds in each page.
-func expectListed(t *testing.T, function string, pages map[string]string) {
+// expectListed compares the names that tests give to a function of this package with those in the page's tables.
+func expectListed(t *testing.T, function, page string) {
 	root := os.DirFS("../../..")
 	names := func(path, pattern string, into map[string]bool) error {
 		text, err := fs.ReadFile(root, path)
@@ -65,13 +78,11 @@ func expectListed(t *testing.T, function string, pages map[string]string) {
 		}
 		return names(path, `known\.`+function+`\(\w+, "([^"]+)"`, marked)
 	})
-	for page, pattern := range pages {
-		listed := map[string]bool{}
-		if err := errors.Join(err, names(page, pattern, listed)); err != nil {
-			t.Fatal(err)
-		}
-		if !maps.Equal(listed, marked) {
-			t.Errorf("%s lists %q, and tests are marked for %q", page, slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)))
-		}
+	listed := map[string]bool{}
+	if err := errors.Join(err, names(page, nameInTable, listed)); err != nil {
+		t.Fatal(err)
+	}
+	if !maps.Equal(listed, marked) {
+		t.Errorf("%s lists %q, and tests are marked for %q", page, slices.Sorted(maps.Keys(listed)), slices.Sorted(maps.Keys(marked)))
 	}
 }
