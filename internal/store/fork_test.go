@@ -17,6 +17,11 @@ import (
 // at each of the given keys. In the second it has each of the values. It returns a node of each
 // history, just as they meet. The node whose disk went back takes no further part.
 func forkWithSplits(t *testing.T, secondLeads bool, splits []string, values ...string) (c *site, first, second *node) {
+	return forkWithPauses(t, 0, secondLeads, splits, values...)
+}
+
+// forkWithPauses is forkWithSplits with a pause before each split, which changes the order of later snapshots.
+func forkWithPauses(t *testing.T, pause time.Duration, secondLeads bool, splits []string, values ...string) (c *site, first, second *node) {
 	c, first = newSite(t, voters(3)...)
 	c.advance(time.Second)
 	second, forgetful := c.around(first)[0], c.around(first)[1]
@@ -28,11 +33,11 @@ func forkWithSplits(t *testing.T, secondLeads bool, splits []string, values ...s
 	c.result(holder.write("z", "first"))
 	for i, key := range splits {
 		left := theRange + ranges.ID(i)
-		c.call(func(context.Context) error {
-			done := make(chan error, 1)
-			holder.Replicas.Split(left, []byte(key), left+1, func(err error) { done <- err })
-			return <-done
-		})
+		c.advance(pause)
+		done := make(chan error, 1)
+		holder.Replicas.Split(left, []byte(key), left+1, func(err error) { done <- err })
+		c.await("the split", func() bool { return len(done) > 0 })
+		c.must(<-done)
 		c.advance(time.Second)
 	}
 	c.halt(first)
@@ -138,6 +143,15 @@ func TestNeitherOfTwoHistoriesWinsAndARecoveryKeepsBoth(t *testing.T) {
 				t.Error("a replica is still stopped")
 			}
 		})
+	}
+}
+
+// Only the first half's snapshot shows the conflict, and it is refused while the second history's parent still leads.
+func TestAHistoryIsKeptWhicheverHalfOfTheOtherComesFirst(t *testing.T) {
+	for i := range 12 {
+		c, first, second := forkWithPauses(t, time.Duration(i)*7*step, true, []string{"c", "m", "t"}, "second")
+		c.advance(15 * time.Second)
+		c.expectNoWinner("z", []string{"first", "second"}, first, second)
 	}
 }
 

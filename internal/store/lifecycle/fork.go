@@ -76,12 +76,15 @@ func (in *Incoming) checkForks() error {
 	forked := s.awaitsOverride(desc)
 	for _, e := range s.replicas.Overlapping(desc) {
 		// A recovery's own copy is never accepted, and replaces what the operator has chosen to.
-		if in.accepted && in.conflictsWith(e.Replica) {
+		if in.accepted && (in.conflictsWith(e.Replica) || e.Desc.ID != desc.ID && s.disputed[e.Replica]) {
 			s.StopForked(e.Replica)
 			forked = true
 		}
 		// Splits raise terms, so another history's parent looks like one that is behind. Only its followers can tell a leader which it is.
 		if r := e.Replica; e.Desc.ID != desc.ID && e.Desc.Generation < desc.Generation && r.Group.Leading() && r.HearsQuorum() {
+			if in.conflictsWith(r) {
+				s.disputed[r] = true
+			}
 			return fmt.Errorf("range %d has gone on here without the split that made range %d", e.Desc.ID, desc.ID)
 		}
 	}
@@ -126,6 +129,7 @@ func (s *Service) StopForked(r *replicas.Replica) {
 		return
 	}
 	s.startLeaving(r, s.StopForked)
+	delete(s.disputed, r)
 	s.loop.Post(func() {
 		s.afterWholeLog(r, func() {
 			desc := r.State.Desc

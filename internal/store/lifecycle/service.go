@@ -36,6 +36,9 @@ type Service struct {
 	saver      saver
 	shelf      shelf
 	pleas      pleas
+	// disputed has the leaders that have refused a half of another history. The snapshot of a later
+	// half may be the first to come once they no longer lead, and would not show the conflict.
+	disputed map[*replicas.Replica]bool
 	// leavers has the replicas that heed no message, because they are about to stop or be fenced.
 	// Each has the method that it is leaving by.
 	leavers map[*replicas.Replica]func(*replicas.Replica)
@@ -56,7 +59,8 @@ type Service struct {
 func New(l *loop.Loop, peers *peer.Set, server *serve.Server, applier *apply.Applier, set *replicas.Set) *Service {
 	return &Service{
 		loop: l, peers: peers, server: server, applier: applier, replicas: set,
-		leavers: map[*replicas.Replica]func(*replicas.Replica){}, resisting: map[*replicas.Replica]clock.Mono{},
+		disputed: map[*replicas.Replica]bool{},
+		leavers:  map[*replicas.Replica]func(*replicas.Replica){}, resisting: map[*replicas.Replica]clock.Mono{},
 	}
 }
 
