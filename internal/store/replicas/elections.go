@@ -181,7 +181,8 @@ func (r *Election) usualSync() time.Duration {
 	if !r.set.Loop.ShortOfCPU() {
 		return me.Disk.Usual() // The tail may be that of a stall which has ended.
 	}
-	return max(me.Disk.Usual(), me.Slowness.Promptness().Tail)
+	// A backoff that followed the tail of a long stall would outlast that stall many times over.
+	return max(me.Disk.Usual(), min(me.Slowness.Promptness().Tail, health.Silence))
 }
 
 // HoldBack gives an election that is under way time to finish.
