@@ -206,6 +206,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [fifth-release-figures](fifth-release-figures.md) | Every run of 0.5 against 0.4: failover, full stores, single calls and busy cores |
 | [time-table-0.4](time-table-0.4.md) | Where 0.4's time goes on 90 machines, beside the hardware's limit |
 | [time-table-0.5](time-table-0.5.md) | The same with short timeouts: false takeovers, a slower loss of a region, and a quicker return |
+| [time-table-0.5-rows](time-table-0.5-rows.md) | The same on more crowded hosts: pairs of slow nodes, a survivor that cannot follow, and the limit that CPU sets |
 | [peers](peers.md) | 0.4's cost and failover beside TigerBeetle's and PostgreSQL's |
 | [region-loss-with-short-timeouts](region-loss-with-short-timeouts.md) | Four builds through a region's loss on the same thirty machines, and the rule for a deaf node |
 | [slow-machines](slow-machines.md) | One signal for slow nodes, the timers behind false takeovers, and a region's loss beside a slow survivor |
