@@ -203,7 +203,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [lab-faults](lab-faults.md) | How the lab delays links and sets faults |
 | [second-release-figures](second-release-figures.md) | What 0.2 measured, and the targets that it missed |
 | [fourth-release-figures](fourth-release-figures.md) | What the fixes of 0.4 cost the main job |
-| [fifth-release-figures](fifth-release-figures.md) | Every run of 0.5 against 0.4: failover, full stores, single calls and busy cores |
+| [fifth-release-figures](fifth-release-figures.md) | Every run of 0.5 against 0.4: failover, full stores, single calls, ranges, busy cores and a slow node |
 | [time-table-0.4](time-table-0.4.md) | Where 0.4's time goes on 90 machines, beside the hardware's limit |
 | [time-table-0.5](time-table-0.5.md) | The same with short timeouts: false takeovers, a slower loss of a region, and a quicker return |
 | [time-table-0.5-rows](time-table-0.5-rows.md) | The same on more crowded hosts: pairs of slow nodes, a survivor that cannot follow, and the limit that CPU sets |
