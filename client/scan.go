@@ -2,8 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
+	"math"
+	"sync"
 
 	"tallybrook.example/leasekeeper/internal/base/keys"
 )
@@ -55,23 +58,19 @@ type Page struct {
 }
 
 // Scan reads span until it ends or a limit is reached. MaxBytes defaults to
-// 4 MiB. A scan across ranges reads each at its own instant.
+// 4 MiB. A scan across ranges reads each at its own instant, and small ones several at once.
 func (c *Client) Scan(ctx context.Context, span Span, opts ScanOptions) (Page, error) {
 	if opts.MaxBytes <= 0 {
 		opts.MaxBytes = pageBytes
 	}
-	page := Page{Rest: &span}
-	for page.Rest != nil {
-		part, err := c.scanOnce(ctx, *page.Rest, opts)
+	var page Page
+	for part, err := range c.parts(ctx, span, opts) {
 		if err != nil {
 			return Page{}, err
 		}
 		page = Page{
 			KeyValues: append(page.KeyValues, part.KeyValues...), Rest: part.Rest,
 			LeaseSequence: max(page.LeaseSequence, part.LeaseSequence), RecoveryEpoch: max(page.RecoveryEpoch, part.RecoveryEpoch),
-		}
-		if opts.spend(part.KeyValues) {
-			break
 		}
 	}
 	return page, nil
@@ -81,23 +80,16 @@ func (c *Client) Scan(ctx context.Context, span Span, opts ScanOptions) (Page, e
 // goes. It stops after yielding an error.
 func (c *Client) All(ctx context.Context, span Span, opts ScanOptions) iter.Seq2[*KeyValue, error] {
 	return func(yield func(*KeyValue, error) bool) {
-		left := opts
-		for rest := &span; rest != nil; {
-			part, err := c.scanOnce(ctx, *rest, left)
+		for part, err := range c.parts(ctx, span, opts) {
 			if err != nil {
 				yield(nil, err)
 				return
 			}
-			spent := left.spend(part.KeyValues)
 			for _, kv := range part.KeyValues {
 				if !yield(kv, nil) {
 					return
 				}
 			}
-			if spent {
-				return
-			}
-			rest = part.Rest
 		}
 	}
 }
@@ -114,29 +106,76 @@ func (c *Client) scanOnce(ctx context.Context, span Span, opts ScanOptions) (Pag
 
 // spend takes kvs off the limits that are set, and reports whether one has run out.
 func (o *ScanOptions) spend(kvs []*KeyValue) bool {
-	size := 0
-	for _, kv := range kvs {
-		size += len(kv.Key) + len(kv.Value)
-	}
+	size := sizeOf(kvs)
 	spent := (o.MaxKeys > 0 && len(kvs) >= o.MaxKeys) || (o.MaxBytes > 0 && size >= o.MaxBytes)
 	o.MaxKeys, o.MaxBytes = max(o.MaxKeys-len(kvs), 0), max(o.MaxBytes-size, 0)
 	return spent
 }
 
-// DeleteRange removes the keys of span, and returns how many there were. Across
-// ranges, or past 10,000 keys, it is not atomic. If it fails after removing some,
+func sizeOf(kvs []*KeyValue) (size int) {
+	for _, kv := range kvs {
+		size += len(kv.Key) + len(kv.Value)
+	}
+	return size
+}
+
+// deletesAtOnce bounds the ranges in which one DeleteRange works. Each step may remove 10,000 keys.
+const deletesAtOnce = 64
+
+// DeleteRange removes the keys of span, and returns how many there were. Across ranges, or past
+// 10,000 keys, it is not atomic, and it works in many ranges at once. If it fails after removing some,
 // it counts those, and the error is a *PartialError.
 func (c *Client) DeleteRange(ctx context.Context, span Span) (deleted int64, err error) {
-	for rest := &span; rest != nil; {
-		result, err := c.one(ctx, DeleteRange(*rest))
-		if err != nil {
-			if deleted > 0 {
-				err = &PartialError{Step: err}
-			}
-			return deleted, fmt.Errorf("deleting from %q, after %d keys: %w", rest.Start, deleted, err)
+	d, edges := c.deleteSteps(ctx, span, aheadAfter), cutter{client: c}
+	for d.rest != nil && d.err == nil {
+		pieces := edges.cut(ctx, *d.rest, deletesAtOnce)
+		results := make([]deletion, len(pieces))
+		var group sync.WaitGroup
+		for i, piece := range pieces {
+			group.Go(func() { results[i] = c.deleteSteps(ctx, piece, math.MaxInt) })
 		}
-		deleted += result.Number
-		rest = rest.rest(result.Resume, false)
+		group.Wait()
+		for i, result := range results {
+			d.add(pieces[i], result)
+		}
 	}
-	return deleted, nil
+	if d.err == nil {
+		return d.keys, nil
+	}
+	if d.keys > 0 {
+		d.err = &PartialError{Step: d.err}
+	}
+	return d.keys, fmt.Errorf("deleting from %q, after %d keys: %w", d.rest.Start, d.keys, d.err)
+}
+
+// deletion is how far the deleting of a span has come.
+type deletion struct {
+	keys int64
+	// rest is nil once it has finished. Every key before it has been deleted.
+	rest *Span
+	err  error
+}
+
+// add takes the outcome of the next piece. No refusal may hide a step that may have happened.
+func (d *deletion) add(piece Span, next deletion) {
+	switch d.keys += next.keys; {
+	case d.err == nil && next.err == nil:
+		d.rest = d.rest.after(piece, false)
+	case d.err == nil:
+		d.rest.Start, d.err = next.rest.Start, next.err
+	case errors.Is(next.err, ErrOutcomeUnknown):
+		d.err = next.err
+	}
+}
+
+func (c *Client) deleteSteps(ctx context.Context, span Span, steps int) deletion {
+	d := deletion{rest: &span}
+	for ; d.rest != nil && steps > 0; steps-- {
+		var result *OpResult
+		if result, d.err = c.one(ctx, DeleteRange(*d.rest)); d.err != nil {
+			break
+		}
+		d.keys, d.rest = d.keys+result.Number, d.rest.rest(result.Resume, false)
+	}
+	return d
 }
