@@ -842,7 +842,9 @@ type Step struct {
 	AlsoForget []*PartName `protobuf:"bytes,11,rep,name=also_forget,json=alsoForget,proto3" json:"also_forget,omitempty"`
 	// With VERB_PREPARE of a transfer's first leg: all its other legs. No part is then prepared. Either they are
 	// all posted in one write, as Vote.together says, or nothing changes.
-	Together      []*Part `protobuf:"bytes,12,rep,name=together,proto3" json:"together,omitempty"`
+	Together []*Part `protobuf:"bytes,12,rep,name=together,proto3" json:"together,omitempty"`
+	// With VERB_INQUIRE: a node that is still driving the transaction for a caller says only that, in Vote.driven.
+	UnlessDriven  bool `protobuf:"varint,13,opt,name=unless_driven,json=unlessDriven,proto3" json:"unless_driven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -973,6 +975,13 @@ func (x *Step) GetTogether() []*Part {
 		return x.Together
 	}
 	return nil
+}
+
+func (x *Step) GetUnlessDriven() bool {
+	if x != nil {
+		return x.UnlessDriven
+	}
+	return false
 }
 
 // PartName names one part of a transaction.
@@ -2638,7 +2647,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x04Part\x12+\n" +
 	"\x05batch\x18\x01 \x01(\v2\x15.leasekeeper.v1.BatchR\x05batch\x12\x1c\n" +
 	"\tcommuting\x18\x02 \x01(\bR\tcommuting\x12\x1c\n" +
-	"\totherwise\x18\x03 \x01(\bR\totherwise\"\x8a\x04\n" +
+	"\totherwise\x18\x03 \x01(\bR\totherwise\"\xaf\x04\n" +
 	"\x04Step\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.leasekeeper.v1.VerbR\x04verb\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12\x16\n" +
@@ -2657,7 +2666,8 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	" \x01(\x03R\tcommitDay\x129\n" +
 	"\valso_forget\x18\v \x03(\v2\x18.leasekeeper.v1.PartNameR\n" +
 	"alsoForget\x120\n" +
-	"\btogether\x18\f \x03(\v2\x14.leasekeeper.v1.PartR\btogether\"0\n" +
+	"\btogether\x18\f \x03(\v2\x14.leasekeeper.v1.PartR\btogether\x12#\n" +
+	"\runless_driven\x18\r \x01(\bR\funlessDriven\"0\n" +
 	"\bPartName\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\"_\n" +

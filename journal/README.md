@@ -153,6 +153,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [ledger-holds](ledger-holds.md) | Where the held amount goes, and expiry without timers |
 | [ledger-service](ledger-service.md) | The ledger from any language, failover by hedged calls, and ordered imports |
 | [ledger-at-the-holder](ledger-at-the-holder.md) | Typed calls, a tag in place of a request ID, and why transfers still run in most callers |
+| [storm-of-aborts](storm-of-aborts.md) | Why a backlog at a fee account aborted what waited in it, and how a holder tells a slow driver from a dead one |
 | [typed-legs](typed-legs.md) | Transfers that holders evaluate, one entry for the legs of a range, and why a transfer still costs five posts |
 | [books-that-close](books-that-close.md) | One effective date from the votes, sums by day at no cost to a post, and closed days in each range's state |
 | [batches](batches.md) | Calls across accounts, jobs that go range by range, and archiving at 50,000 posts a second |

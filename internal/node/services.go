@@ -15,6 +15,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/cluster/allocator"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
@@ -182,6 +183,7 @@ type sampledStore struct {
 	tracker *membership.Tracker
 	driver  *transact.Driver
 	books   *ledgerapi.Holder
+	node    ranges.NodeID
 }
 
 // Now is the time by which callers date their request IDs. After a restore it is never one that the
@@ -194,6 +196,11 @@ func (s sampledStore) Serve(req *api.Request, ticket *admission.Ticket, done fun
 	if batch.TransactionOf(req.Batch) != nil {
 		ticket.Park() // Or it would hold a place that its own steps are waiting for.
 		s.driver.Run(req, done)
+		return
+	}
+	if driven := s.driver.Driven(req); driven != nil {
+		driven.NodeId = uint32(s.node) // The sender's router takes that for the holder.
+		done(driven)
 		return
 	}
 	s.sampler.Observe(req)
@@ -212,5 +219,5 @@ func (m *member) newLedgerHolder() *ledgerapi.Holder {
 }
 
 func (m *member) sampled() sampledStore {
-	return sampledStore{m.store.Server, m.store.Replicas, &m.sampler, m.tracker, m.transactions, m.books}
+	return sampledStore{m.store.Server, m.store.Replicas, &m.sampler, m.tracker, m.transactions, m.books, m.id.Node}
 }

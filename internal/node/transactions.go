@@ -14,10 +14,10 @@ import (
 
 // newTransactionDriver needs no router yet, since it sends nothing until the node runs.
 func (m *member) newTransactionDriver() *transact.Driver {
-	m.store.Server.Locks.Finish = func(record *txn.Record) {
+	m.store.Server.Locks.Finish = func(record *txn.Record, onlyOverdue bool) {
 		// During a restore, the transaction's other parts may not have been loaded yet.
 		if m.closed() == "" {
-			m.transactions.Finish(record)
+			m.transactions.Finish(record, onlyOverdue)
 		}
 	}
 	rangeOf := func(group []byte) []byte { return m.router.RangeStart(group) }

@@ -41,7 +41,7 @@ type Config struct {
 type Counters struct {
 	// These count the answers to callers. A declined transaction broke a condition or a bound.
 	Committed, Declined, Aborted, Unknown uint64
-	// Adopted counts the transactions that a leaseholder on this node has asked it to finish.
+	// Adopted counts the transactions that it has taken over for a leaseholder on this node.
 	Adopted uint64
 	// Torn counts the committed transactions of which a recovery may have lost a part.
 	Torn uint64
@@ -54,9 +54,9 @@ type Driver struct {
 
 	mu sync.Mutex
 	// adopted has the transactions that Finish is working on.
-	adopted map[identity]struct{}
+	adopted map[adoption]struct{}
 	// running has the transactions whose callers have yet to be answered.
-	running map[copyKey][]func(*api.Response)
+	running map[identity]*call
 	forgets forgets
 	intake  intake
 	// large has the runs that the driver vouches for.
@@ -74,7 +74,7 @@ type identity struct {
 // New returns a driver, whose Flush the caller must call a few times a second.
 func New(cfg Config) *Driver {
 	return &Driver{
-		cfg: cfg, running: map[copyKey][]func(*api.Response){}, adopted: map[identity]struct{}{}, forgets: newForgets(), intake: intake{},
+		cfg: cfg, running: map[identity]*call{}, adopted: map[adoption]struct{}{}, forgets: newForgets(), intake: intake{},
 		outages: outages{probing: map[string]bool{}, stuck: map[identity][][]byte{}},
 	}
 }
@@ -95,15 +95,16 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 	content, _ := t.MarshalVT()   // It fails only for lack of room.
 	groups, _ := batch.Groups(&t) // It has passed the check.
 	who := identity{txn.IDOf(req.Id), xxhash.Sum64(content)}
-	if d.join(who, req, done) {
+	answer := d.begin(who, req, done)
+	if answer == nil {
 		return
 	}
 	if refusal := d.refuseIfDown(groups); refusal != nil {
-		done(&api.Response{Error: refusal})
+		answer(&api.Response{Error: refusal})
 		return
 	}
 	r := d.newRun(who, groups, d.expectedEpochs(groups))
-	r.caller, r.answer = &api.Request{Caller: req.Caller, After: req.After, RecoveryEpoch: req.RecoveryEpoch, ProvedEpoch: req.ProvedEpoch}, d.expectCopies(who, req, done)
+	r.caller, r.answer = &api.Request{Caller: req.Caller, After: req.After, RecoveryEpoch: req.RecoveryEpoch, ProvedEpoch: req.ProvedEpoch}, answer
 	if batch.OnlyReads(&t) {
 		// No feed or backup has it, so it need follow nothing. Its votes would spread a reader's timestamp to others' writes.
 		r.caller.After = 0
@@ -120,7 +121,7 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 	if r.together() {
 		// A late copy of that step could follow a refusal, so the run must then go on to the first part's vote.
 		r.postTogether(func() { d.prepare(r, groups, len(content)) })
-	} else if refusal := d.refuseIfBusy(groups); refusal != nil {
+	} else if refusal := d.refuseIfBusy(groups, r.ofLegs); refusal != nil {
 		r.answer(&api.Response{Error: refusal})
 	} else {
 		d.prepare(r, groups, len(content))
@@ -164,35 +165,14 @@ func (d *Driver) check(req *api.Request) *api.Error {
 }
 
 // refuseIfBusy returns the refusal of a new transaction that has a part in a group which can take no more, or nil.
-func (d *Driver) refuseIfBusy(groups [][]byte) *api.Error {
+func (d *Driver) refuseIfBusy(groups [][]byte, ofLegs bool) *api.Error {
 	now := d.cfg.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if group := d.intake.busy(groups, now); group != nil {
+	if group := d.intake.busy(groups, ofLegs, now); group != nil {
 		return &api.Error{Code: api.Code_CODE_OVERLOADED, Message: fmt.Sprintf("too many transactions are waiting for key group %q", group)}
 	}
 	return nil
-}
-
-// Finish takes the transaction of a record to its end, unless it is already doing so. If a
-// part cannot be reached it gives up after a while, so the caller must ask again.
-func (d *Driver) Finish(record *txn.Record) {
-	who := identity{record.ID, record.Digest}
-	if d.isStuck(who) {
-		return
-	}
-	d.mu.Lock()
-	_, busy := d.adopted[who]
-	if !busy {
-		d.adopted[who] = struct{}{}
-		d.counters.Adopted++
-	}
-	d.mu.Unlock()
-	if !busy {
-		r := d.newRun(who, record.Groups, record.ExpectedEpochs)
-		r.mu.Lock()
-		r.advanceAndUnlock()
-	}
 }
 
 // Counters returns the counts so far.

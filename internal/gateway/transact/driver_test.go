@@ -25,7 +25,7 @@ type scripted struct {
 	record *txn.Record
 }
 
-func begin(t *testing.T, lastWaits bool, valueBytes int) *scripted {
+func newScripted(t *testing.T) *scripted {
 	s := &scripted{T: t, now: clock.Wall(time.Hour), pending: map[string]func(*api.Response){}}
 	send := func(req *api.Request, done func(*api.Response)) {
 		step := batch.StepOf(req.Batch)
@@ -39,7 +39,11 @@ func begin(t *testing.T, lastWaits bool, valueBytes int) *scripted {
 		s.sent, s.pending[name] = append(s.sent, name), done
 	}
 	s.Driver = New(Config{Send: send, Now: func() clock.Wall { return s.now }, Logger: slog.Default()})
-	transaction := &api.Transaction{LastPartWaits: lastWaits}
+	return s
+}
+
+func begin(t *testing.T, lastWaits bool, valueBytes int) *scripted {
+	s, transaction := newScripted(t), &api.Transaction{LastPartWaits: lastWaits}
 	for _, key := range []string{"a", "b"} {
 		put := &api.Op{Op: &api.Op_Put{Put: &api.Put{Key: []byte(key), Value: make([]byte, valueBytes)}}}
 		transaction.Parts = append(transaction.Parts, &api.Part{Batch: &api.Batch{ThenOps: []*api.Op{put}}})
@@ -140,7 +144,7 @@ func TestARangeThatIsDownCostsOneStepAtATimeHoweverManyTransactionsNeedIt(t *tes
 	s.expectSent("PREPARE a PREPARE b INQUIRE b")
 	for _, probed := range []*api.Response{timedOut, {Vote: new(api.Vote)}} {
 		for range 3 {
-			s.Finish(s.record)
+			s.Finish(s.record, true)
 			if s.submit(); s.outcome.GetError().GetCode() != api.Code_CODE_UNAVAILABLE {
 				t.Fatalf("a new transaction got %v", s.outcome)
 			}
@@ -148,7 +152,7 @@ func TestARangeThatIsDownCostsOneStepAtATimeHoweverManyTransactionsNeedIt(t *tes
 		s.expectSent("FORGET b")
 		s.pending["FORGET b"](probed)
 	}
-	s.Finish(s.record)
+	s.Finish(s.record, true)
 	s.submit()
 	s.expectSent("INQUIRE a INQUIRE b PREPARE a PREPARE b")
 }

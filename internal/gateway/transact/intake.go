@@ -1,6 +1,7 @@
 package transact
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -13,11 +14,15 @@ import (
 const (
 	// maxAwaited is how many votes a driver may await from one group. That allows each node
 	// 50,000 transactions a second there within a region, and 16,000 across the continent.
+	// It does not bound the legs of transfers, which a backlog only delays.
 	maxAwaited = 2048
 	// maxAwaitedIfLate takes its place while the group is late with one.
 	maxAwaitedIfLate = 8
 	// lateVote is two phases across the continent, and leaves time before the other parts' holders lose patience.
 	lateVote = 250 * time.Millisecond
+	// lateLeg only has to keep prepares from timing out, which it does if up to four times as many come as the group can take.
+	// A failover is shorter, and so brings no refusals.
+	lateLeg = StepTimeout / 4
 )
 
 // intake has the key groups that have prepares to answer.
@@ -32,15 +37,19 @@ type awaitedVotes struct {
 
 // late reports whether the group is behind with its prepares. One that a later one has overtaken does not
 // count: it waits for a lock or a retry of its own, and must not hold all the others to maxAwaitedIfLate.
-func (v *awaitedVotes) late(now clock.Wall) bool {
+func (v *awaitedVotes) late(now clock.Wall, limit time.Duration) bool {
 	next, _ := slices.BinarySearch(v.sent, v.reached)
-	return next < len(v.sent) && now.Sub(v.sent[next]) > lateVote
+	return next < len(v.sent) && now.Sub(v.sent[next]) > limit
 }
 
 // busy returns one of groups that can take no more prepares, or nil.
-func (in intake) busy(groups [][]byte, now clock.Wall) []byte {
+func (in intake) busy(groups [][]byte, ofLegs bool, now clock.Wall) []byte {
+	most, limit := maxAwaited, lateVote
+	if ofLegs {
+		most, limit = math.MaxInt, lateLeg
+	}
 	for _, group := range groups {
-		if v := in[string(group)]; v != nil && (len(v.sent) >= maxAwaited || len(v.sent) >= maxAwaitedIfLate && v.late(now)) {
+		if v := in[string(group)]; v != nil && (len(v.sent) >= most || len(v.sent) >= maxAwaitedIfLate && v.late(now, limit)) {
 			return group
 		}
 	}
@@ -62,7 +71,8 @@ func (in intake) sent(groups [][]byte, at clock.Wall) {
 func (in intake) answered(group []byte, at clock.Wall) {
 	v := in[string(group)]
 	if i := slices.Index(v.sent, at); len(v.sent) > 1 {
-		v.sent, v.reached = slices.Delete(v.sent, i, i+1), max(v.reached, at)
+		copy(v.sent[1:], v.sent[:i]) // Few are before it, and thousands may follow.
+		v.sent, v.reached = v.sent[1:], max(v.reached, at)
 	} else {
 		delete(in, string(group))
 	}

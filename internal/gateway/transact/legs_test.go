@@ -20,7 +20,7 @@ type willing struct {
 	// apart makes them decline to post legs together.
 	apart     bool
 	sent      []string
-	transfers byte
+	transfers int
 }
 
 func newWilling(t *testing.T) *willing {
@@ -46,20 +46,25 @@ func newWilling(t *testing.T) *willing {
 	return w
 }
 
-func (w *willing) transfer(from, to string) {
-	w.Helper()
+// transferOf returns a request for a transfer between two regions.
+func transferOf(number int, from, to string) *api.Request {
 	transaction := new(api.Transaction)
 	for i, region := range []string{from, to} {
 		leg := &api.LegOp{Post: &api.Post{Id: []byte("t"), Data: fmt.Appendf(nil, "%032d ", 0)}}
 		op := &api.LedgerOp{Account: fmt.Appendf(nil, "%s/{%08d}", region, i), Call: &api.LedgerOp_Leg{Leg: leg}}
 		transaction.Parts = append(transaction.Parts, &api.Part{Commuting: true, Batch: batch.Calling(op)})
 	}
+	return &api.Request{
+		Id:    &api.RequestID{UnixMilli: time.Hour.Milliseconds(), Nonce: fmt.Appendf(nil, "%0*d", batch.NonceBytes, number)},
+		Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Transaction{Transaction: transaction}}}},
+	}
+}
+
+func (w *willing) transfer(from, to string) {
+	w.Helper()
 	w.transfers++
 	var outcome *api.Response
-	w.Driver.Run(&api.Request{
-		Id:    &api.RequestID{UnixMilli: time.Hour.Milliseconds(), Nonce: append(make([]byte, batch.NonceBytes-1), w.transfers)},
-		Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Transaction{Transaction: transaction}}}},
-	}, func(resp *api.Response) { outcome = resp })
+	w.Driver.Run(transferOf(w.transfers, from, to), func(resp *api.Response) { outcome = resp })
 	if !outcome.GetResult().GetSucceeded() {
 		w.Fatalf("the transfer got %v", outcome)
 	}

@@ -26,6 +26,8 @@ type run struct {
 	lastWaits bool
 	// ofLegs means that the run is a caller's, and that all its parts are legs of a transfer.
 	ofLegs bool
+	// unlessDriven is as in an adoption.
+	unlessDriven bool
 	// vouched is when the driver last vouched for the run. It belongs to Flush.
 	vouched clock.Wall
 
@@ -64,6 +66,10 @@ func (d *Driver) newRun(who identity, groups [][]byte, epochs []uint64) *run {
 }
 
 func (r *run) hear(i int, asked api.Verb, resp *api.Response) {
+	if resp.Vote.GetDriven() {
+		r.leave()
+		return
+	}
 	if asked == api.Verb_VERB_PREPARE && !r.waits(i) {
 		r.driver.mu.Lock()
 		r.driver.intake.answered(r.parts[i].group, r.began)
@@ -137,12 +143,12 @@ func (r *run) next(i int, verdict api.Verb) *api.Request {
 		return nil
 	case step != nil:
 		step.Verb, p.prepare = api.Verb_VERB_PREPARE, nil
-	case verdict == p.sent, verdict == api.Verb_VERB_FORGET, !r.poll.Needs(i, verdict):
+	case i > 0 && r.asksFirst(), verdict == p.sent, verdict == api.Verb_VERB_FORGET, !r.poll.Needs(i, verdict):
 		return nil
 	case verdict == api.Verb_VERB_INQUIRE && p.sent == api.Verb_VERB_PREPARE && p.failure == nil:
 		return nil // An inquiry would abort a prepare that is only waiting for its turn.
 	default:
-		step = &api.Step{Verb: verdict}
+		step = &api.Step{Verb: verdict, UnlessDriven: r.asksFirst()}
 		if verdict == api.Verb_VERB_COMMIT || verdict == api.Verb_VERB_SETTLE_COMMIT {
 			step.CommitTime, step.CommitDay = int64(r.poll.CommitTime()), r.poll.CommitDay()
 		}
@@ -171,7 +177,8 @@ func (r *run) end(verdict api.Verb) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if r.caller == nil {
-		delete(d.adopted, r.identity)
+		delete(d.adopted, adoption{r.identity, r.unlessDriven})
+		d.counters.Adopted++
 	}
 	if !resolved {
 		return

@@ -61,6 +61,8 @@ type legsModel struct {
 	calls    []*legsCall
 	inFlight []message
 	wrong    error
+	// calm means that the faults have ended, and so have the wounds.
+	calm bool
 
 	voted, together int
 }
@@ -161,6 +163,11 @@ func (m *legsModel) step(req *api.Request) *api.Response {
 	_, err := batch.Check(req)
 	check(err)
 	step, id := batch.StepOf(req.Batch), txn.IDOf(req.Id)
+	if step.UnlessDriven {
+		if driven := m.drivers[m.random.IntN(len(m.drivers))].Driven(req); driven != nil {
+			return driven
+		}
+	}
 	m.stepping, m.time = string(step.Group)+id.String(), max(m.time, clock.Timestamp(step.CommitTime))+1
 	_, table := m.enter(step.Group)
 	d, err := table.Decide(id, step, txn.Holder{Time: m.time, Now: modelUnixMilli, Span: m.span}, m)
@@ -280,7 +287,7 @@ func (m *legsModel) deliver(reliable bool) {
 func (m *legsModel) adopt(group string) {
 	records, _ := m.enter([]byte(group))
 	for _, record := range records {
-		m.newDriver().Finish(record)
+		m.newDriver().Finish(record, m.random.IntN(4) > 0 || m.calm)
 	}
 }
 
@@ -310,6 +317,7 @@ func (m *legsModel) walk() error {
 			m.deliver(false)
 		}
 	}
+	m.calm = true
 	for round := 0; len(m.inFlight)+len(m.parts) > 0; round++ {
 		if round == 20 {
 			return fmt.Errorf("%d parts stay for ever, with %d steps in flight", len(m.parts), len(m.inFlight))

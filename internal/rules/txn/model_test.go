@@ -250,7 +250,7 @@ func (m *model) deliver(reliable bool) {
 func (m *model) adopt(r *modelRange) {
 	records, _ := r.records()
 	for _, record := range records {
-		m.newDriver().Finish(record)
+		m.newDriver().Finish(record, true)
 	}
 }
 

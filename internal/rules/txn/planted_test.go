@@ -49,6 +49,7 @@ var plantedBugs = []struct{ name, file, right, wrong, caught string }{
 	{"legs that are posted together ignore open parts", "rules/txn/together.go", "leg.prepareLeg(r, t.OpenIn(r.Group))", "leg.prepareLeg(r, nil)", byLegs},
 	{"legs that were posted together are reported as refused", "gateway/transact/outcome.go", "case posted != nil:", "case false:", byLegs},
 	{"legs are forgotten once they have all voted", "gateway/transact/run.go", "if !resolved {", "if !resolved && !r.ofLegs {\n\t\treturn\n\t}\n\tif verdict = api.Verb_VERB_FORGET; false {", byLegs},
+	{"an overdue leg is left to a driver that has ended", "gateway/transact/adopt.go", "step.Digest}] == nil", "step.Digest}] == nil && false", byLegs},
 	{"a leg's floor is not escrowed", "rules/txn/prepare.go", "case len(open) == 0:", "case true:", byLegs},
 	{"a leg does not lock its ID", "rules/account/outline.go", "\to.put(id)\n", "", byLegs},
 	{"a capture does not lock its hold", "rules/account/outline.go", "case terms.GetHeld() > 0:\n\t\to.put(o.withID(OpenHolds, leg.Hold), o.due(terms.ExpiresUnixMilli, leg.Hold))", "case terms.GetHeld() > 0:", byLegs},

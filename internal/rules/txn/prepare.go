@@ -11,7 +11,8 @@ import (
 )
 
 // maxOpen bounds the open parts of one group, since a prepare may be compared with them all.
-// It is enough for 32,000 transactions a second that each last a quarter of a second.
+// It is enough for 32,000 transactions a second that each last a quarter of a second. A leg that
+// is a credit is compared with none, so it does not wait for room.
 const maxOpen = 8192
 
 // copyGroups returns a copy of groups, and that of the one among them which is given.
@@ -86,7 +87,7 @@ func (s *stepper) prepareLeg(r *Record, open []*Record) (Decision, error) {
 		return s.refuseWith(trial), nil // Its sender reads the account, so this need wait for no open part.
 	}
 	r.Day, r.footprint = leg.Terms.Day, footprintOf(r.Part)
-	if rivals, err := s.conflicts(r, open); err != nil || len(rivals) > 0 || len(open) >= maxOpen {
+	if rivals, err := s.conflicts(r, open); err != nil || len(rivals) > 0 || len(open) >= maxOpen && !r.footprint.credit {
 		return Decision{Rivals: rivals}, err
 	}
 	switch {

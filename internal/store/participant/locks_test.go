@@ -47,7 +47,7 @@ func newHolder(t *testing.T) *holder {
 	}
 	t.Cleanup(func() { _ = engine.Close() })
 	h := &holder{T: t, engine: engine}
-	h.set.Finish = func(r *txn.Record) { h.finished = append(h.finished, r.ID) }
+	h.set.Finish = func(r *txn.Record, _ bool) { h.finished = append(h.finished, r.ID) }
 	h.acquire(false)
 	return h
 }

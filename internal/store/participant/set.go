@@ -26,8 +26,8 @@ const (
 // Set has the locks of all the ranges that one node leads. It is safe for concurrent use.
 type Set struct {
 	// Finish, if set, has a driver take the record's transaction to its end. It may be
-	// called many times for one record, and must not wait for the outcome.
-	Finish func(*txn.Record)
+	// called many times for one record, and must not wait for the outcome. onlyOverdue is false if an older transaction waits for the part.
+	Finish func(_ *txn.Record, onlyOverdue bool)
 
 	mu sync.Mutex
 	// active lists the locks that have records or waiters.
@@ -64,9 +64,9 @@ func (s *Set) add(l *Locks) {
 	s.active = append(s.active, l)
 }
 
-func (s *Set) finish(r *txn.Record) {
+func (s *Set) finish(r *txn.Record, onlyOverdue bool) {
 	if s.Finish != nil {
-		s.Finish(r)
+		s.Finish(r, onlyOverdue)
 	}
 }
 
@@ -97,7 +97,7 @@ func (s *Set) Tend(now clock.Mono) {
 			resume(ErrLocked)
 		}
 		for _, r := range due {
-			s.finish(r)
+			s.finish(r, true)
 		}
 	}
 	s.mu.Lock()

@@ -53,7 +53,7 @@ func (c *Conflict) Wait(resume Resume) {
 	wounded := c.claim.Wounds(&l.table, c.rivals)
 	l.wakeAndUnlock()
 	for _, r := range wounded {
-		l.set.finish(r)
+		l.set.finish(r, false)
 	}
 }
 

@@ -25,9 +25,9 @@ func (p *process) startDriver() {
 	// The operator's directory lags behind splits, as a router's routes do.
 	rangeOf := func(key []byte) []byte { return p.operator.rangeOf(groupAtOrBefore(key)).Span.Start }
 	p.driver = transact.New(transact.Config{Send: send, RangeOf: rangeOf, Now: p.store.Server.Now, KnowsTime: p.store.Peers.KnowsTime, Logger: slog.New(logHandler{p.machine})})
-	p.store.Server.Locks.Finish = func(record *txn.Record) {
+	p.store.Server.Locks.Finish = func(record *txn.Record, onlyOverdue bool) {
 		p.tally.Adoptions++
-		p.driver.Finish(record)
+		p.driver.Finish(record, onlyOverdue)
 	}
 	p.tendTransactions()
 }
@@ -109,6 +109,8 @@ func (p *process) serve(encoded []byte, done func(*api.Response)) {
 	must(req.UnmarshalVT(encoded))
 	if batch.TransactionOf(req.Batch) != nil {
 		p.driver.Run(req, done)
+	} else if driven := p.driver.Driven(req); driven != nil {
+		done(driven)
 	} else {
 		p.store.Server.Submit(req, done)
 	}
