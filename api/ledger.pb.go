@@ -26,11 +26,14 @@ type Merchant struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first part of the merchant's keys. It is not empty, and has no '}'.
 	Region string `protobuf:"bytes,1,opt,name=region,proto3" json:"region,omitempty"`
-	// At most 99,999,999. It is required.
+	// At most 99,999,999. It is required, unless there is a name.
 	Number uint32 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
 	// Set this to name merchant 0. Most encoders leave out a number that is 0, and
 	// without this such a call is refused as one that has no number.
-	NumberIsZero  bool `protobuf:"varint,3,opt,name=number_is_zero,json=numberIsZero,proto3" json:"number_is_zero,omitempty"`
+	NumberIsZero bool `protobuf:"varint,3,opt,name=number_is_zero,json=numberIsZero,proto3" json:"number_is_zero,omitempty"`
+	// The whole name, such as east/acct_1NfZ/reserve or east/42. A request that has it needs no other
+	// field, and any that it has must agree. A response has it only for a named account, beside the others.
+	Name          string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -84,6 +87,13 @@ func (x *Merchant) GetNumberIsZero() bool {
 		return x.NumberIsZero
 	}
 	return false
+}
+
+func (x *Merchant) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type Posting struct {
@@ -3313,11 +3323,12 @@ var File_leasekeeper_v1_ledger_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\n" +
-	"\x1bleasekeeper/v1/ledger.proto\x12\x0eleasekeeper.v1\"`\n" +
+	"\x1bleasekeeper/v1/ledger.proto\x12\x0eleasekeeper.v1\"t\n" +
 	"\bMerchant\x12\x16\n" +
 	"\x06region\x18\x01 \x01(\tR\x06region\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12$\n" +
-	"\x0enumber_is_zero\x18\x03 \x01(\bR\fnumberIsZero\"\xc4\x01\n" +
+	"\x0enumber_is_zero\x18\x03 \x01(\bR\fnumberIsZero\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\"\xc4\x01\n" +
 	"\aPosting\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x12\n" +

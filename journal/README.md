@@ -156,6 +156,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [storm-of-aborts](storm-of-aborts.md) | Why a backlog at a fee account aborted what waited in it, and how a holder tells a slow driver from a dead one |
 | [typed-legs](typed-legs.md) | Transfers that holders evaluate, one entry for the legs of a range, and why a transfer still costs five posts |
 | [books-that-close](books-that-close.md) | One effective date from the votes, sums by day at no cost to a post, and closed days in each range's state |
+| [account-names](account-names.md) | A name is the region of account 0, so no key changes, and why a merchant is not one key group |
 | [batches](batches.md) | Calls across accounts, jobs that go range by range, and archiving at 50,000 posts a second |
 | [ledger-and-epochs](ledger-and-epochs.md) | How the ledger learns of a recovery |
 | [etcd-api](etcd-api.md) | etcd's API as a layer over batches |
@@ -208,6 +209,8 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [time-table-0.4](time-table-0.4.md) | Where 0.4's time goes on 90 machines, beside the hardware's limit |
 | [time-table-0.5](time-table-0.5.md) | The same with short timeouts: false takeovers, a slower loss of a region, and a quicker return |
 | [time-table-0.5-rows](time-table-0.5-rows.md) | The same on more crowded hosts: pairs of slow nodes, a survivor that cannot follow, and the limit that CPU sets |
+| [two-builds-on-one-cluster](two-builds-on-one-cluster.md) | The worse figures were the hosts', and not the build's |
+| [a-thousand-nodes](a-thousand-nodes.md) | What gives way on 300 and 1,000 machines with a core each |
 | [peers](peers.md) | 0.4's cost and failover beside TigerBeetle's and PostgreSQL's |
 | [region-loss-with-short-timeouts](region-loss-with-short-timeouts.md) | Four builds through a region's loss on the same thirty machines, and the rule for a deaf node |
 | [slow-machines](slow-machines.md) | One signal for slow nodes, the timers behind false takeovers, and a region's loss beside a slow survivor |

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
-	"strconv"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
@@ -50,18 +49,19 @@ type Account struct {
 // Available returns the amount to which floors apply.
 func (a Account) Available() int64 { return a.Balance - a.Held }
 
-// ParseMerchant reads the name of an account, such as east/42.
+// ParseMerchant reads the name of an account, such as east/42 or east/acct_1NfZ/reserve.
 func ParseMerchant(name string) (Merchant, error) {
 	region, number, ok := account.SplitName(name)
 	if !ok {
-		return Merchant{}, fmt.Errorf("%w: %.100q is not an account: write a region and a number, such as east/42", ErrInvalid, name)
+		return Merchant{}, fmt.Errorf("%w: %.100q is not an account: write a region and a number, such as east/42, or a name of up to %d letters, "+
+			"digits and signs among _-.:@/ whose last part has a letter, such as east/acct_1NfZ/reserve", ErrInvalid, name, account.MaxNameBytes)
 	}
 	m := Merchant{Region: region, Number: number}
 	return m, m.check()
 }
 
 // Name returns what ParseMerchant reads.
-func (m Merchant) Name() string { return m.Region + "/" + strconv.FormatUint(uint64(m.Number), 10) }
+func (m Merchant) Name() string { return account.Name(m.Region, m.Number) }
 
 // because returns err with the name of the account that caused it.
 func (m Merchant) because(err error) error { return fmt.Errorf("%w: %s", err, m.Name()) }

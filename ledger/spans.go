@@ -50,7 +50,7 @@ func withNumber(before string, number int64) string {
 // secondHalf divides rest by the first merchant's number in its start.
 func secondHalf(rest client.Span) (_ client.Span, worthwhile bool) {
 	before, first := firstNumber(rest.Start)
-	if before == "" {
+	if before == "" || account.IsNamed(before[:len(before)-len("/{")], 0) {
 		return client.Span{}, false
 	}
 	end := int64(MaxMerchant)

@@ -57,6 +57,7 @@ func (e *DamageError) Error() string {
 
 // Merchant names one account. Region is the first part of its keys, and so
 // stays the same when a placement policy moves the merchant elsewhere.
+// For an account that has a name in place of a number, use ParseMerchant.
 type Merchant struct {
 	Region string
 	Number uint32

@@ -72,9 +72,11 @@ const message = (fields) => (name, value) => {
 };
 
 // A merchant from a response has numberIsZero too.
-const merchantFields = message({ region: text, number: uint32, numberIsZero: () => undefined });
+const merchantFields = message({ region: text, number: uint32, numberIsZero: () => undefined, name: optional(text) });
+const merchantByName = message({ name: text });
 // An encoder may leave out a 0, and the service refuses a call with no number.
 const merchant = (name, value) => {
+  if (value?.name && value.region === undefined) return merchantByName(name, value);
   const fields = merchantFields(name, value);
   return { ...fields, numberIsZero: fields.number === 0 };
 };
@@ -108,7 +110,7 @@ const requests = {
 // kindOf names the calls that should take about as long as this one. A transfer between regions takes several times longer than one within a region.
 function kindOf(method, request) {
   const legs = request.legs ?? request.transfer?.legs ?? [request];
-  return `${method} ${[...new Set(legs.map((one) => one.merchant?.region))].sort()}`;
+  return `${method} ${[...new Set(legs.map((one) => (one.merchant?.name || one.merchant?.region)?.split('/')[0]))].sort()}`;
 }
 
 // A node that has been frozen together with its neighbours can tell only by its caller's clock, and would otherwise answer a stale balance.

@@ -66,7 +66,7 @@ transfer or none.` + feedHelp,
 
 // addAccountPrefixFlag returns the function that gives --prefix as a prefix of keys.
 func addAccountPrefixFlag(cmd *cobra.Command) func() string {
-	prefix := cmd.Flags().String("prefix", "", "only the accounts of a region, such as east/, or one account, such as east/42")
+	prefix := cmd.Flags().String("prefix", "", "only the accounts of a region or a merchant, such as east/ or east/acct_1NfZ/, or one account, such as east/42")
 	return func() string {
 		if m, err := ledger.ParseMerchant(*prefix); err == nil {
 			return m.String()

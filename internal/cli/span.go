@@ -2,14 +2,13 @@ package cli
 
 import (
 	"bytes"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/textfile"
-	"tallybrook.example/leasekeeper/ledger"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // addEscapedFlag gives cmd the --escaped flag that parseKey obeys. No argument
@@ -30,13 +29,13 @@ func parseKey(cmd *cobra.Command, text string) ([]byte, error) {
 	return []byte(key), nil
 }
 
-// parsePlace is parseKey for a command about where keys are kept. It refuses an account's name, such as west/7.
+// parsePlace is parseKey for a command about where keys are kept. It refuses a numbered account's name, such as west/7.
 // None of that account's keys starts so, and the command would report on another range, or move nothing.
 func parsePlace(cmd *cobra.Command, text string) ([]byte, error) {
-	if m, err := ledger.ParseMerchant(text); err == nil && !switchedOn(cmd, "escaped") {
+	if stem, ok := account.PrefixOf(text); ok && !switchedOn(cmd, "escaped") {
 		return nil, usagef(cmd, "%s looks like an account's name, which is not a key: write %s for the account, "+
 			"or %s for a prefix that covers its archive too. If you do mean the key, add --escaped",
-			blob(text), shellWord([]byte(m.String())), shellWord([]byte(strings.TrimSuffix(m.String(), "}"))))
+			blob(text), shellWord([]byte(stem+"}")), shellWord([]byte(stem)))
 	}
 	return parseKey(cmd, text)
 }

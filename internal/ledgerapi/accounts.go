@@ -79,7 +79,7 @@ func (s *Service) ListAccounts(ctx context.Context, req *api.ListAccountsRequest
 			if err != nil {
 				return nil, err
 			}
-			resp.Merchants, size = append(resp.Merchants, Merchant(m)), size+len(m.Region)
+			resp.Merchants, size = append(resp.Merchants, Merchant(m)), size+2*len(m.Region)
 			if len(resp.Merchants) == int(req.Limit) || size >= pageBytes {
 				resp.Next = []byte(m.Name())
 				break

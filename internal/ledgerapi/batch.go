@@ -11,6 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/fanout"
 	"tallybrook.example/leasekeeper/internal/gateway/router"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/ledger"
 )
 
@@ -92,7 +93,8 @@ func (s *Service) runBatch(ctx context.Context, req *api.LedgerBatch, timeout ti
 	defer cancel()
 	groups := fanout.Groups(req.Calls, func(call *api.BatchCall) (ledger.Merchant, bool) {
 		m := call.GetPost().GetMerchant()
-		return ledger.Merchant{Region: m.GetRegion(), Number: m.GetNumber()}, m != nil
+		region, number := account.InMessage(m)
+		return ledger.Merchant{Region: region, Number: number}, m != nil
 	})
 	fanout.Each(ctx, len(groups), func(g int) {
 		if i := groups[g][0]; len(groups[g]) == 1 {

@@ -13,6 +13,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/ledger"
 )
 
@@ -62,7 +63,7 @@ func (r zeroKeeping) UnmarshalVT(data []byte) error {
 		return err
 	}
 	m := r.GetMerchant()
-	if m == nil || m.Number != 0 {
+	if m == nil || m.Number != 0 || m.Name != "" {
 		return nil
 	}
 	for merchant := range valuesOf(data, merchantField) {
@@ -94,6 +95,12 @@ func valuesOf(message []byte, field protowire.Number) iter.Seq[[]byte] {
 // merchantOf refuses a merchant with no number, which would otherwise be merchant 0.
 func merchantOf(m *api.Merchant) (ledger.Merchant, error) {
 	switch {
+	case m.GetName() != "":
+		named, err := ledger.ParseMerchant(m.Name)
+		if err == nil && (m.Region != "" || m.Number != 0 || m.NumberIsZero) && named != (ledger.Merchant{Region: m.Region, Number: m.Number}) {
+			err = fmt.Errorf("%w: the name %.200q is not that of the region and the number: give only the name", ledger.ErrInvalid, m.Name)
+		}
+		return named, err
 	case m.GetNumber() == 0 && !m.GetNumberIsZero():
 		return ledger.Merchant{}, fmt.Errorf("%w: the call has no merchant number: for merchant 0, set number_is_zero", ledger.ErrInvalid)
 	case m.Number != 0 && m.NumberIsZero:
@@ -104,5 +111,9 @@ func merchantOf(m *api.Merchant) (ledger.Merchant, error) {
 
 // Merchant returns the message that names m.
 func Merchant(m ledger.Merchant) *api.Merchant {
-	return &api.Merchant{Region: m.Region, Number: m.Number, NumberIsZero: m.Number == 0}
+	message := &api.Merchant{Region: m.Region, Number: m.Number, NumberIsZero: m.Number == 0}
+	if account.IsNamed(m.Region, m.Number) {
+		message.Name = m.Name()
+	}
+	return message
 }

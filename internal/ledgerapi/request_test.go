@@ -2,9 +2,11 @@ package ledgerapi
 
 import (
 	"bytes"
+	"errors"
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/ledger"
 )
 
 func TestEveryRequestHasItsMerchantWhereTheDecoderLooks(t *testing.T) {
@@ -41,4 +43,19 @@ func encoded(t *testing.T, req *api.PostRequest) []byte {
 		t.Fatal(err)
 	}
 	return data
+}
+
+func TestAMerchantsNameAndNumberMustAgree(t *testing.T) {
+	const name = "east/acct_1/reserve"
+	named, _ := ledger.ParseMerchant(name)
+	for _, m := range []*api.Merchant{{Name: name}, Merchant(named), {Region: named.Region, NumberIsZero: true}} {
+		if got, err := merchantOf(m); err != nil || got != named {
+			t.Errorf("%v is %v, %v", m, got, err)
+		}
+	}
+	for _, m := range []*api.Merchant{{Name: name, Region: "east"}, {Name: name, Number: 7}, {Name: "east/7", NumberIsZero: true}, {Name: "east", Region: "east", Number: 7}} {
+		if got, err := merchantOf(m); !errors.Is(err, ledger.ErrInvalid) {
+			t.Errorf("%v is %v, %v", m, got, err)
+		}
+	}
 }

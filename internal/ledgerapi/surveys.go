@@ -41,7 +41,7 @@ func (s *Service) unsoundAccounts(ctx context.Context, req *api.ListAccountsRequ
 			case found.Sound:
 				after, resp.SoundAccounts, resp.SoundEntries = found.Merchant, resp.SoundAccounts+1, resp.SoundEntries+found.Entries
 			default:
-				after, resp.Merchants, size = found.Merchant, append(resp.Merchants, Merchant(found.Merchant)), size+len(found.Merchant.Region)
+				after, resp.Merchants, size = found.Merchant, append(resp.Merchants, Merchant(found.Merchant)), size+2*len(found.Merchant.Region)
 			}
 			if err != nil || len(resp.Merchants) == int(req.Limit) || size >= pageBytes || time.Since(began) > surveyPage {
 				resp.Next = []byte(after.Name())

@@ -13,7 +13,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/measure"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/ops/admin/explain"
-	"tallybrook.example/leasekeeper/ledger"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 const pageSize = 10
@@ -122,15 +122,15 @@ type groupRow struct {
 	Share    float64 `json:"share"`
 }
 
-// parseRef takes a range's number, an account's name, or else a key, which may be quoted as
+// parseRef takes a range's number, a numbered account's name, or else a key, which may be quoted as
 // keys.Text would quote it.
 func parseRef(text string) (*api.RangeRef, error) {
 	if id, err := strconv.ParseUint(text, 10, 64); err == nil && id != 0 {
 		return &api.RangeRef{Id: id}, nil
 	}
 	if !strings.HasPrefix(text, `"`) {
-		if m, err := ledger.ParseMerchant(text); err == nil {
-			text = m.String()
+		if stem, ok := account.PrefixOf(text); ok {
+			text = stem + "}"
 		}
 		return &api.RangeRef{Key: []byte(text)}, nil
 	}

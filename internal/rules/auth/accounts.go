@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
-	"strconv"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -27,7 +26,7 @@ func (c *Caller) MayUseAccounts(class Class, req proto.Message) error {
 	case *api.SetBooksRequest:
 		return c.mayCallBooks(&api.BooksCall{Set: req})
 	case *api.LowerFloorRequest:
-		return c.mayLowerFloor([]byte(stemOf(req.GetMerchant().GetRegion(), uint64(req.GetMerchant().GetNumber())) + "}"))
+		return c.mayLowerFloor([]byte(account.Stem(account.InMessage(req.GetMerchant())) + "}"))
 	}
 	right := LedgerWrite
 	if class == ReadsLedger {
@@ -35,8 +34,8 @@ func (c *Caller) MayUseAccounts(class Class, req proto.Message) error {
 	}
 	accounts := accountsIn(req.ProtoReflect(), nil)
 	for _, m := range accounts {
-		if group := stemOf(m.GetRegion(), uint64(m.GetNumber())) + "}"; !c.Rights.hasAccount(right, []byte(group)) {
-			return c.lacks(right, fmt.Sprintf("the account %.200q", fmt.Sprintf("%s/%d", m.GetRegion(), m.GetNumber())))
+		if group := account.Stem(account.InMessage(m)) + "}"; !c.Rights.hasAccount(right, []byte(group)) {
+			return c.lacks(right, fmt.Sprintf("the account %.200q", account.Name(account.InMessage(m))))
 		}
 	}
 	var prefix []byte
@@ -125,9 +124,6 @@ func (r *Rights) hasAccount(right Right, group []byte) bool {
 	return isGroup && r.hasPrefix(right.raw(), group) && r.hasPrefix(right.raw(), append(append(room[:0], stem...), '~'))
 }
 
-// stemOf returns what all the keys of an account start with, as docs/formats.md gives it.
-func stemOf(region string, number uint64) string { return fmt.Sprintf("%s/{%08d", region, number) }
-
 // accountsIn appends every account that a message names at any depth, so that no new field can be overlooked.
 func accountsIn(m protoreflect.Message, found []*api.Merchant) []*api.Merchant {
 	if merchant, ok := m.Interface().(*api.Merchant); ok {
@@ -153,11 +149,8 @@ func accountsIn(m protoreflect.Message, found []*api.Merchant) []*api.Merchant {
 	return found
 }
 
-var (
-	accountName = regexp.MustCompile(`^([^}]+)/([0-9]{1,8})$`)
-	// groupPrefix matches all that an account's key group can start with.
-	groupPrefix = regexp.MustCompile(`^([^}]*|[^}]+/\{[0-9]{8}\})$`)
-)
+// groupPrefix matches all that an account's key group can start with.
+var groupPrefix = regexp.MustCompile(`^([^}]*|[^}]+/\{[0-9]{8}\})$`)
 
 // ParseGrant returns the grant that an operator means by a prefix. For the ledger's rights,
 // an account's name such as east/42 stands for that account alone.
@@ -165,9 +158,8 @@ func ParseGrant(right Right, prefix string) (Grant, error) {
 	if right != LedgerRead && right != LedgerWrite {
 		return Grant{right, prefix}, nil
 	}
-	if parts := accountName.FindStringSubmatch(prefix); parts != nil {
-		number, err := strconv.ParseUint(parts[2], 10, 32)
-		return Grant{right, stemOf(parts[1], number) + "}"}, err
+	if region, number, ok := account.SplitName(prefix); ok && account.IsGroup([]byte(account.Stem(region, number)+"}")) {
+		return Grant{right, account.Stem(region, number) + "}"}, nil
 	}
 	if !groupPrefix.MatchString(prefix) {
 		return Grant{}, fmt.Errorf("no account starts with %q: write a region as east/, or one account as east/42", prefix)

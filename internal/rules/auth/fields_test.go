@@ -33,7 +33,7 @@ var (
 		// This only narrows a listing's prefix.
 		"ListAccountsRequest.after",
 		// These are checked by MayUseAccounts.
-		"Merchant.region", "ListAccountsRequest.prefix", "LedgerFeedRequest.prefix", "TrialBalanceRequest.prefix",
+		"Merchant.region", "Merchant.name", "ListAccountsRequest.prefix", "LedgerFeedRequest.prefix", "TrialBalanceRequest.prefix",
 		// A cursor is only a time, and a session refuses a subscription that is outside its feed's span.
 		"FeedRequest.cursor", "LedgerFeedRequest.cursor", "Subscription.start", "Subscription.end",
 		// These count only under a node's seal.
@@ -149,6 +149,11 @@ func TestEveryFieldThatCanNameAKeyIsCheckedWhereverItOccurs(t *testing.T) {
 				expect(clientWith(Grant{LedgerWrite, "m/"}), "z/{00000001}", false)
 				expect(clientWith(Grant{LedgerRead, "m/"}), "m/{00000001}", false)
 				expect(clientWith(Grant{LedgerWrite, "m/"}), "m/{00000001~e/{00000002}", false)
+			case name == "Merchant.name":
+				expect(clientWith(Grant{Write, "m/"}), "m/a", true)
+				expect(clientWith(Grant{Write, "m/"}), "z/a", false)
+				expect(clientWith(Grant{LedgerWrite, "m/"}), "m/a", request.Name() != "LowerFloorRequest")
+				expect(clientWith(Grant{LedgerRead, "m/"}), "m/7", class == ReadsLedger)
 			case request.Name() == "LowerFloorRequest":
 				expect(clientWith(Grant{Write, "m/"}), "m/", true)
 				expect(clientWith(Grant{Write, "m/"}), "z", false)
