@@ -3221,6 +3221,245 @@ func (*GetBooksRequest) Descriptor() ([]byte, []int) {
 	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
+// RetentionPolicy holds for the accounts whose keys start with its prefix, and with no longer policy's.
+type RetentionPolicy struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Prefix string                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// How long after its commit an entry stays in the cluster. 0 is for ever.
+	HotSeconds int64 `protobuf:"varint,2,opt,name=hot_seconds,json=hotSeconds,proto3" json:"hot_seconds,omitempty"`
+	// s3://BUCKET/PATH, or the absolute path of a directory that all nodes share. It is empty if hot_seconds is 0.
+	Cold          string `protobuf:"bytes,3,opt,name=cold,proto3" json:"cold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionPolicy) Reset() {
+	*x = RetentionPolicy{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionPolicy) ProtoMessage() {}
+
+func (x *RetentionPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionPolicy.ProtoReflect.Descriptor instead.
+func (*RetentionPolicy) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *RetentionPolicy) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *RetentionPolicy) GetHotSeconds() int64 {
+	if x != nil {
+		return x.HotSeconds
+	}
+	return 0
+}
+
+func (x *RetentionPolicy) GetCold() string {
+	if x != nil {
+		return x.Cold
+	}
+	return ""
+}
+
+type GetRetentionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetRetentionRequest) Reset() {
+	*x = GetRetentionRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetRetentionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetRetentionRequest) ProtoMessage() {}
+
+func (x *GetRetentionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetRetentionRequest.ProtoReflect.Descriptor instead.
+func (*GetRetentionRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{47}
+}
+
+type Retention struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Policies []*RetentionPolicy     `protobuf:"bytes,1,rep,name=policies,proto3" json:"policies,omitempty"`
+	// Empty until a policy has been set.
+	Nodes         []*RetentionNode `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Retention) Reset() {
+	*x = Retention{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Retention) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Retention) ProtoMessage() {}
+
+func (x *Retention) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Retention.ProtoReflect.Descriptor instead.
+func (*Retention) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *Retention) GetPolicies() []*RetentionPolicy {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
+func (x *Retention) GetNodes() []*RetentionNode {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// RetentionNode is what one node has retired since it started.
+type RetentionNode struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Node        uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Entries     int64                  `protobuf:"varint,2,opt,name=entries,proto3" json:"entries,omitempty"`
+	Objects     int64                  `protobuf:"varint,3,opt,name=objects,proto3" json:"objects,omitempty"`
+	ObjectBytes int64                  `protobuf:"varint,4,opt,name=object_bytes,json=objectBytes,proto3" json:"object_bytes,omitempty"`
+	// When its latest complete pass under the present policies began. It is 0 until there has been one.
+	PassedUnixMilli int64 `protobuf:"varint,5,opt,name=passed_unix_milli,json=passedUnixMilli,proto3" json:"passed_unix_milli,omitempty"`
+	// Why its latest pass has left entries behind, or why it cannot be asked.
+	Obstacle      string `protobuf:"bytes,6,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionNode) Reset() {
+	*x = RetentionNode{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionNode) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionNode) ProtoMessage() {}
+
+func (x *RetentionNode) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionNode.ProtoReflect.Descriptor instead.
+func (*RetentionNode) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *RetentionNode) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *RetentionNode) GetEntries() int64 {
+	if x != nil {
+		return x.Entries
+	}
+	return 0
+}
+
+func (x *RetentionNode) GetObjects() int64 {
+	if x != nil {
+		return x.Objects
+	}
+	return 0
+}
+
+func (x *RetentionNode) GetObjectBytes() int64 {
+	if x != nil {
+		return x.ObjectBytes
+	}
+	return 0
+}
+
+func (x *RetentionNode) GetPassedUnixMilli() int64 {
+	if x != nil {
+		return x.PassedUnixMilli
+	}
+	return 0
+}
+
+func (x *RetentionNode) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
 // SetBooksRequest changes the settings that it has.
 type SetBooksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3232,7 +3471,7 @@ type SetBooksRequest struct {
 
 func (x *SetBooksRequest) Reset() {
 	*x = SetBooksRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[46]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3483,7 @@ func (x *SetBooksRequest) String() string {
 func (*SetBooksRequest) ProtoMessage() {}
 
 func (x *SetBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[46]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3496,7 @@ func (x *SetBooksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBooksRequest.ProtoReflect.Descriptor instead.
 func (*SetBooksRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SetBooksRequest) GetZone() string {
@@ -3284,7 +3523,7 @@ type ClosePeriodRequest struct {
 
 func (x *ClosePeriodRequest) Reset() {
 	*x = ClosePeriodRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[47]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3296,7 +3535,7 @@ func (x *ClosePeriodRequest) String() string {
 func (*ClosePeriodRequest) ProtoMessage() {}
 
 func (x *ClosePeriodRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[47]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3309,7 +3548,7 @@ func (x *ClosePeriodRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosePeriodRequest.ProtoReflect.Descriptor instead.
 func (*ClosePeriodRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ClosePeriodRequest) GetDate() string {
@@ -3551,14 +3790,30 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x0eclosed_through\x18\x02 \x01(\tR\rclosedThrough\x12\x14\n" +
 	"\x05today\x18\x03 \x01(\tR\x05today\x12\x16\n" +
 	"\x06strict\x18\x04 \x01(\bR\x06strict\"\x11\n" +
-	"\x0fGetBooksRequest\"[\n" +
+	"\x0fGetBooksRequest\"^\n" +
+	"\x0fRetentionPolicy\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1f\n" +
+	"\vhot_seconds\x18\x02 \x01(\x03R\n" +
+	"hotSeconds\x12\x12\n" +
+	"\x04cold\x18\x03 \x01(\tR\x04cold\"\x15\n" +
+	"\x13GetRetentionRequest\"}\n" +
+	"\tRetention\x12;\n" +
+	"\bpolicies\x18\x01 \x03(\v2\x1f.leasekeeper.v1.RetentionPolicyR\bpolicies\x123\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x1d.leasekeeper.v1.RetentionNodeR\x05nodes\"\xc2\x01\n" +
+	"\rRetentionNode\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x18\n" +
+	"\aentries\x18\x02 \x01(\x03R\aentries\x12\x18\n" +
+	"\aobjects\x18\x03 \x01(\x03R\aobjects\x12!\n" +
+	"\fobject_bytes\x18\x04 \x01(\x03R\vobjectBytes\x12*\n" +
+	"\x11passed_unix_milli\x18\x05 \x01(\x03R\x0fpassedUnixMilli\x12\x1a\n" +
+	"\bobstacle\x18\x06 \x01(\tR\bobstacle\"[\n" +
 	"\x0fSetBooksRequest\x12\x17\n" +
 	"\x04zone\x18\x01 \x01(\tH\x00R\x04zone\x88\x01\x01\x12\x1b\n" +
 	"\x06strict\x18\x02 \x01(\bH\x01R\x06strict\x88\x01\x01B\a\n" +
 	"\x05_zoneB\t\n" +
 	"\a_strict\"(\n" +
 	"\x12ClosePeriodRequest\x12\x12\n" +
-	"\x04date\x18\x01 \x01(\tR\x04date2\xd0\x0f\n" +
+	"\x04date\x18\x01 \x01(\tR\x04date2\xec\x10\n" +
 	"\x06Ledger\x12<\n" +
 	"\x04Post\x12\x1b.leasekeeper.v1.PostRequest\x1a\x17.leasekeeper.v1.Receipt\x12J\n" +
 	"\aPostAll\x12\x1e.leasekeeper.v1.PostAllRequest\x1a\x1f.leasekeeper.v1.PostAllResponse\x12C\n" +
@@ -3586,7 +3841,9 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\fTrialBalance\x12#.leasekeeper.v1.TrialBalanceRequest\x1a$.leasekeeper.v1.TrialBalanceResponse\x12B\n" +
 	"\bGetBooks\x12\x1f.leasekeeper.v1.GetBooksRequest\x1a\x15.leasekeeper.v1.Books\x12B\n" +
 	"\bSetBooks\x12\x1f.leasekeeper.v1.SetBooksRequest\x1a\x15.leasekeeper.v1.Books\x12H\n" +
-	"\vClosePeriod\x12\".leasekeeper.v1.ClosePeriodRequest\x1a\x15.leasekeeper.v1.Books\x12O\n" +
+	"\vClosePeriod\x12\".leasekeeper.v1.ClosePeriodRequest\x1a\x15.leasekeeper.v1.Books\x12J\n" +
+	"\fSetRetention\x12\x1f.leasekeeper.v1.RetentionPolicy\x1a\x19.leasekeeper.v1.Retention\x12N\n" +
+	"\fGetRetention\x12#.leasekeeper.v1.GetRetentionRequest\x1a\x19.leasekeeper.v1.Retention\x12O\n" +
 	"\x04Feed\x12!.leasekeeper.v1.LedgerFeedRequest\x1a\".leasekeeper.v1.LedgerFeedResponse0\x01B$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
 
 var (
@@ -3601,7 +3858,7 @@ func file_leasekeeper_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_ledger_proto_rawDescData
 }
 
-var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
 var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*Merchant)(nil),               // 0: leasekeeper.v1.Merchant
 	(*Posting)(nil),                // 1: leasekeeper.v1.Posting
@@ -3649,9 +3906,13 @@ var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*TornTransfer)(nil),           // 43: leasekeeper.v1.TornTransfer
 	(*Books)(nil),                  // 44: leasekeeper.v1.Books
 	(*GetBooksRequest)(nil),        // 45: leasekeeper.v1.GetBooksRequest
-	(*SetBooksRequest)(nil),        // 46: leasekeeper.v1.SetBooksRequest
-	(*ClosePeriodRequest)(nil),     // 47: leasekeeper.v1.ClosePeriodRequest
-	nil,                            // 48: leasekeeper.v1.TrialBalanceResponse.TotalsEntry
+	(*RetentionPolicy)(nil),        // 46: leasekeeper.v1.RetentionPolicy
+	(*GetRetentionRequest)(nil),    // 47: leasekeeper.v1.GetRetentionRequest
+	(*Retention)(nil),              // 48: leasekeeper.v1.Retention
+	(*RetentionNode)(nil),          // 49: leasekeeper.v1.RetentionNode
+	(*SetBooksRequest)(nil),        // 50: leasekeeper.v1.SetBooksRequest
+	(*ClosePeriodRequest)(nil),     // 51: leasekeeper.v1.ClosePeriodRequest
+	nil,                            // 52: leasekeeper.v1.TrialBalanceResponse.TotalsEntry
 }
 var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 0: leasekeeper.v1.PostRequest.merchant:type_name -> leasekeeper.v1.Merchant
@@ -3697,7 +3958,7 @@ var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 40: leasekeeper.v1.CaptureRequest.merchant:type_name -> leasekeeper.v1.Merchant
 	20, // 41: leasekeeper.v1.CaptureRequest.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
 	0,  // 42: leasekeeper.v1.VoidRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	48, // 43: leasekeeper.v1.TrialBalanceResponse.totals:type_name -> leasekeeper.v1.TrialBalanceResponse.TotalsEntry
+	52, // 43: leasekeeper.v1.TrialBalanceResponse.totals:type_name -> leasekeeper.v1.TrialBalanceResponse.TotalsEntry
 	37, // 44: leasekeeper.v1.TrialBalanceResponse.mark:type_name -> leasekeeper.v1.LedgerMark
 	36, // 45: leasekeeper.v1.LedgerFeedResponse.entries:type_name -> leasekeeper.v1.PostedEntry
 	37, // 46: leasekeeper.v1.LedgerFeedResponse.mark:type_name -> leasekeeper.v1.LedgerMark
@@ -3706,63 +3967,69 @@ var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
 	0,  // 49: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
 	43, // 50: leasekeeper.v1.TornTransfersResponse.transfers:type_name -> leasekeeper.v1.TornTransfer
 	0,  // 51: leasekeeper.v1.TornTransfer.merchant:type_name -> leasekeeper.v1.Merchant
-	2,  // 52: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
-	4,  // 53: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
-	7,  // 54: leasekeeper.v1.Ledger.Batch:input_type -> leasekeeper.v1.LedgerBatch
-	7,  // 55: leasekeeper.v1.Ledger.BatchStream:input_type -> leasekeeper.v1.LedgerBatch
-	12, // 56: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
-	14, // 57: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
-	16, // 58: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
-	17, // 59: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
-	20, // 60: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
-	27, // 61: leasekeeper.v1.Ledger.Hold:input_type -> leasekeeper.v1.LedgerHoldRequest
-	29, // 62: leasekeeper.v1.Ledger.Capture:input_type -> leasekeeper.v1.CaptureRequest
-	30, // 63: leasekeeper.v1.Ledger.Void:input_type -> leasekeeper.v1.VoidRequest
-	23, // 64: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
-	25, // 65: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
-	25, // 66: leasekeeper.v1.Ledger.FreezeAccount:input_type -> leasekeeper.v1.AccountRequest
-	25, // 67: leasekeeper.v1.Ledger.UnfreezeAccount:input_type -> leasekeeper.v1.AccountRequest
-	24, // 68: leasekeeper.v1.Ledger.LowerFloor:input_type -> leasekeeper.v1.LowerFloorRequest
-	25, // 69: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
-	38, // 70: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
-	25, // 71: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
-	41, // 72: leasekeeper.v1.Ledger.TornTransfers:input_type -> leasekeeper.v1.TornTransfersRequest
-	32, // 73: leasekeeper.v1.Ledger.TrialBalance:input_type -> leasekeeper.v1.TrialBalanceRequest
-	45, // 74: leasekeeper.v1.Ledger.GetBooks:input_type -> leasekeeper.v1.GetBooksRequest
-	46, // 75: leasekeeper.v1.Ledger.SetBooks:input_type -> leasekeeper.v1.SetBooksRequest
-	47, // 76: leasekeeper.v1.Ledger.ClosePeriod:input_type -> leasekeeper.v1.ClosePeriodRequest
-	34, // 77: leasekeeper.v1.Ledger.Feed:input_type -> leasekeeper.v1.LedgerFeedRequest
-	3,  // 78: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
-	5,  // 79: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
-	9,  // 80: leasekeeper.v1.Ledger.Batch:output_type -> leasekeeper.v1.LedgerAnswers
-	9,  // 81: leasekeeper.v1.Ledger.BatchStream:output_type -> leasekeeper.v1.LedgerAnswers
-	13, // 82: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
-	15, // 83: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
-	19, // 84: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
-	18, // 85: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
-	22, // 86: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
-	28, // 87: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
-	22, // 88: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
-	31, // 89: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
-	26, // 90: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
-	26, // 91: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
-	26, // 92: leasekeeper.v1.Ledger.FreezeAccount:output_type -> leasekeeper.v1.Account
-	26, // 93: leasekeeper.v1.Ledger.UnfreezeAccount:output_type -> leasekeeper.v1.Account
-	26, // 94: leasekeeper.v1.Ledger.LowerFloor:output_type -> leasekeeper.v1.Account
-	26, // 95: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
-	39, // 96: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
-	40, // 97: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
-	42, // 98: leasekeeper.v1.Ledger.TornTransfers:output_type -> leasekeeper.v1.TornTransfersResponse
-	33, // 99: leasekeeper.v1.Ledger.TrialBalance:output_type -> leasekeeper.v1.TrialBalanceResponse
-	44, // 100: leasekeeper.v1.Ledger.GetBooks:output_type -> leasekeeper.v1.Books
-	44, // 101: leasekeeper.v1.Ledger.SetBooks:output_type -> leasekeeper.v1.Books
-	44, // 102: leasekeeper.v1.Ledger.ClosePeriod:output_type -> leasekeeper.v1.Books
-	35, // 103: leasekeeper.v1.Ledger.Feed:output_type -> leasekeeper.v1.LedgerFeedResponse
-	78, // [78:104] is the sub-list for method output_type
-	52, // [52:78] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	46, // 52: leasekeeper.v1.Retention.policies:type_name -> leasekeeper.v1.RetentionPolicy
+	49, // 53: leasekeeper.v1.Retention.nodes:type_name -> leasekeeper.v1.RetentionNode
+	2,  // 54: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
+	4,  // 55: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
+	7,  // 56: leasekeeper.v1.Ledger.Batch:input_type -> leasekeeper.v1.LedgerBatch
+	7,  // 57: leasekeeper.v1.Ledger.BatchStream:input_type -> leasekeeper.v1.LedgerBatch
+	12, // 58: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
+	14, // 59: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
+	16, // 60: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
+	17, // 61: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
+	20, // 62: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
+	27, // 63: leasekeeper.v1.Ledger.Hold:input_type -> leasekeeper.v1.LedgerHoldRequest
+	29, // 64: leasekeeper.v1.Ledger.Capture:input_type -> leasekeeper.v1.CaptureRequest
+	30, // 65: leasekeeper.v1.Ledger.Void:input_type -> leasekeeper.v1.VoidRequest
+	23, // 66: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
+	25, // 67: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
+	25, // 68: leasekeeper.v1.Ledger.FreezeAccount:input_type -> leasekeeper.v1.AccountRequest
+	25, // 69: leasekeeper.v1.Ledger.UnfreezeAccount:input_type -> leasekeeper.v1.AccountRequest
+	24, // 70: leasekeeper.v1.Ledger.LowerFloor:input_type -> leasekeeper.v1.LowerFloorRequest
+	25, // 71: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
+	38, // 72: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
+	25, // 73: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
+	41, // 74: leasekeeper.v1.Ledger.TornTransfers:input_type -> leasekeeper.v1.TornTransfersRequest
+	32, // 75: leasekeeper.v1.Ledger.TrialBalance:input_type -> leasekeeper.v1.TrialBalanceRequest
+	45, // 76: leasekeeper.v1.Ledger.GetBooks:input_type -> leasekeeper.v1.GetBooksRequest
+	50, // 77: leasekeeper.v1.Ledger.SetBooks:input_type -> leasekeeper.v1.SetBooksRequest
+	51, // 78: leasekeeper.v1.Ledger.ClosePeriod:input_type -> leasekeeper.v1.ClosePeriodRequest
+	46, // 79: leasekeeper.v1.Ledger.SetRetention:input_type -> leasekeeper.v1.RetentionPolicy
+	47, // 80: leasekeeper.v1.Ledger.GetRetention:input_type -> leasekeeper.v1.GetRetentionRequest
+	34, // 81: leasekeeper.v1.Ledger.Feed:input_type -> leasekeeper.v1.LedgerFeedRequest
+	3,  // 82: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
+	5,  // 83: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
+	9,  // 84: leasekeeper.v1.Ledger.Batch:output_type -> leasekeeper.v1.LedgerAnswers
+	9,  // 85: leasekeeper.v1.Ledger.BatchStream:output_type -> leasekeeper.v1.LedgerAnswers
+	13, // 86: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
+	15, // 87: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
+	19, // 88: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
+	18, // 89: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
+	22, // 90: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
+	28, // 91: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
+	22, // 92: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
+	31, // 93: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
+	26, // 94: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
+	26, // 95: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
+	26, // 96: leasekeeper.v1.Ledger.FreezeAccount:output_type -> leasekeeper.v1.Account
+	26, // 97: leasekeeper.v1.Ledger.UnfreezeAccount:output_type -> leasekeeper.v1.Account
+	26, // 98: leasekeeper.v1.Ledger.LowerFloor:output_type -> leasekeeper.v1.Account
+	26, // 99: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
+	39, // 100: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
+	40, // 101: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
+	42, // 102: leasekeeper.v1.Ledger.TornTransfers:output_type -> leasekeeper.v1.TornTransfersResponse
+	33, // 103: leasekeeper.v1.Ledger.TrialBalance:output_type -> leasekeeper.v1.TrialBalanceResponse
+	44, // 104: leasekeeper.v1.Ledger.GetBooks:output_type -> leasekeeper.v1.Books
+	44, // 105: leasekeeper.v1.Ledger.SetBooks:output_type -> leasekeeper.v1.Books
+	44, // 106: leasekeeper.v1.Ledger.ClosePeriod:output_type -> leasekeeper.v1.Books
+	48, // 107: leasekeeper.v1.Ledger.SetRetention:output_type -> leasekeeper.v1.Retention
+	48, // 108: leasekeeper.v1.Ledger.GetRetention:output_type -> leasekeeper.v1.Retention
+	35, // 109: leasekeeper.v1.Ledger.Feed:output_type -> leasekeeper.v1.LedgerFeedResponse
+	82, // [82:110] is the sub-list for method output_type
+	54, // [54:82] is the sub-list for method input_type
+	54, // [54:54] is the sub-list for extension type_name
+	54, // [54:54] is the sub-list for extension extendee
+	0,  // [0:54] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_proto_init() }
@@ -3804,14 +4071,14 @@ func file_leasekeeper_v1_ledger_proto_init() {
 	file_leasekeeper_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
-	file_leasekeeper_v1_ledger_proto_msgTypes[46].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_proto_msgTypes[50].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_ledger_proto_rawDesc), len(file_leasekeeper_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   49,
+			NumMessages:   53,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

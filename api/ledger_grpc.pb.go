@@ -44,6 +44,8 @@ const (
 	Ledger_GetBooks_FullMethodName        = "/leasekeeper.v1.Ledger/GetBooks"
 	Ledger_SetBooks_FullMethodName        = "/leasekeeper.v1.Ledger/SetBooks"
 	Ledger_ClosePeriod_FullMethodName     = "/leasekeeper.v1.Ledger/ClosePeriod"
+	Ledger_SetRetention_FullMethodName    = "/leasekeeper.v1.Ledger/SetRetention"
+	Ledger_GetRetention_FullMethodName    = "/leasekeeper.v1.Ledger/GetRetention"
 	Ledger_Feed_FullMethodName            = "/leasekeeper.v1.Ledger/Feed"
 )
 
@@ -76,6 +78,7 @@ const (
 //	compacted         OUT_OF_RANGE          entries after the cursor are no longer kept for feeds
 //	other-cluster     FAILED_PRECONDITION   the cursor is from another cluster
 //	unavailable       UNAVAILABLE           repeat, at any node
+//	cold-unavailable  UNAVAILABLE           repeat once the bucket with the old entries can be read
 //	outcome-unknown   UNAVAILABLE           repeat, at any node
 //	overloaded        RESOURCE_EXHAUSTED    repeat after a pause
 //	disk-full         RESOURCE_EXHAUSTED    repeat after a pause
@@ -144,6 +147,10 @@ type LedgerClient interface {
 	// ClosePeriod closes every day up to a date, for good. Once it has returned, no balance as of such a day changes.
 	// It needs every range to be up. After an error the days may be closed in some accounts, so repeat it.
 	ClosePeriod(ctx context.Context, in *ClosePeriodRequest, opts ...grpc.CallOption) (*Books, error)
+	// SetRetention has old entries move to a bucket or a directory. Under TLS it and GetRetention take an admin's certificate.
+	SetRetention(ctx context.Context, in *RetentionPolicy, opts ...grpc.CallOption) (*Retention, error)
+	// GetRetention returns the policies, and asks every node what it has moved.
+	GetRetention(ctx context.Context, in *GetRetentionRequest, opts ...grpc.CallOption) (*Retention, error)
 	// Feed sends every entry as it is posted, and a mark every few seconds. It never ends by itself,
 	// and is not served as JSON. If it fails as unavailable or with no name, or sends nothing for
 	// 10 s, call again at another node with the cursor of the last mark.
@@ -411,6 +418,26 @@ func (c *ledgerClient) ClosePeriod(ctx context.Context, in *ClosePeriodRequest, 
 	return out, nil
 }
 
+func (c *ledgerClient) SetRetention(ctx context.Context, in *RetentionPolicy, opts ...grpc.CallOption) (*Retention, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Retention)
+	err := c.cc.Invoke(ctx, Ledger_SetRetention_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) GetRetention(ctx context.Context, in *GetRetentionRequest, opts ...grpc.CallOption) (*Retention, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Retention)
+	err := c.cc.Invoke(ctx, Ledger_GetRetention_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) Feed(ctx context.Context, in *LedgerFeedRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[LedgerFeedResponse], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	stream, err := c.cc.NewStream(ctx, &Ledger_ServiceDesc.Streams[1], Ledger_Feed_FullMethodName, cOpts...)
@@ -459,6 +486,7 @@ type Ledger_FeedClient = grpc.ServerStreamingClient[LedgerFeedResponse]
 //	compacted         OUT_OF_RANGE          entries after the cursor are no longer kept for feeds
 //	other-cluster     FAILED_PRECONDITION   the cursor is from another cluster
 //	unavailable       UNAVAILABLE           repeat, at any node
+//	cold-unavailable  UNAVAILABLE           repeat once the bucket with the old entries can be read
 //	outcome-unknown   UNAVAILABLE           repeat, at any node
 //	overloaded        RESOURCE_EXHAUSTED    repeat after a pause
 //	disk-full         RESOURCE_EXHAUSTED    repeat after a pause
@@ -527,6 +555,10 @@ type LedgerServer interface {
 	// ClosePeriod closes every day up to a date, for good. Once it has returned, no balance as of such a day changes.
 	// It needs every range to be up. After an error the days may be closed in some accounts, so repeat it.
 	ClosePeriod(context.Context, *ClosePeriodRequest) (*Books, error)
+	// SetRetention has old entries move to a bucket or a directory. Under TLS it and GetRetention take an admin's certificate.
+	SetRetention(context.Context, *RetentionPolicy) (*Retention, error)
+	// GetRetention returns the policies, and asks every node what it has moved.
+	GetRetention(context.Context, *GetRetentionRequest) (*Retention, error)
 	// Feed sends every entry as it is posted, and a mark every few seconds. It never ends by itself,
 	// and is not served as JSON. If it fails as unavailable or with no name, or sends nothing for
 	// 10 s, call again at another node with the cursor of the last mark.
@@ -615,6 +647,12 @@ func (UnimplementedLedgerServer) SetBooks(context.Context, *SetBooksRequest) (*B
 }
 func (UnimplementedLedgerServer) ClosePeriod(context.Context, *ClosePeriodRequest) (*Books, error) {
 	return nil, status.Error(codes.Unimplemented, "method ClosePeriod not implemented")
+}
+func (UnimplementedLedgerServer) SetRetention(context.Context, *RetentionPolicy) (*Retention, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetRetention not implemented")
+}
+func (UnimplementedLedgerServer) GetRetention(context.Context, *GetRetentionRequest) (*Retention, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRetention not implemented")
 }
 func (UnimplementedLedgerServer) Feed(*LedgerFeedRequest, grpc.ServerStreamingServer[LedgerFeedResponse]) error {
 	return status.Error(codes.Unimplemented, "method Feed not implemented")
@@ -1079,6 +1117,42 @@ func _Ledger_ClosePeriod_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_SetRetention_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetentionPolicy)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).SetRetention(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_SetRetention_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).SetRetention(ctx, req.(*RetentionPolicy))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_GetRetention_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRetentionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).GetRetention(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_GetRetention_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).GetRetention(ctx, req.(*GetRetentionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_Feed_Handler(srv interface{}, stream grpc.ServerStream) error {
 	m := new(LedgerFeedRequest)
 	if err := stream.RecvMsg(m); err != nil {
@@ -1192,6 +1266,14 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ClosePeriod",
 			Handler:    _Ledger_ClosePeriod_Handler,
+		},
+		{
+			MethodName: "SetRetention",
+			Handler:    _Ledger_SetRetention_Handler,
+		},
+		{
+			MethodName: "GetRetention",
+			Handler:    _Ledger_GetRetention_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -1366,6 +1366,8 @@ type LedgerCall struct {
 	//	*LedgerCall_BalanceAt
 	//	*LedgerCall_Books
 	//	*LedgerCall_Rules
+	//	*LedgerCall_Retention
+	//	*LedgerCall_Retired
 	Call          isLedgerCall_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1516,6 +1518,24 @@ func (x *LedgerCall) GetRules() *RulesCall {
 	return nil
 }
 
+func (x *LedgerCall) GetRetention() *RetentionCall {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerCall_Retention); ok {
+			return x.Retention
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCall) GetRetired() *RetiredCall {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerCall_Retired); ok {
+			return x.Retired
+		}
+	}
+	return nil
+}
+
 type isLedgerCall_Call interface {
 	isLedgerCall_Call()
 }
@@ -1576,6 +1596,16 @@ type LedgerCall_Rules struct {
 	Rules *RulesCall `protobuf:"bytes,22,opt,name=rules,proto3,oneof"`
 }
 
+type LedgerCall_Retention struct {
+	// It has no account but the key group of the retention settings.
+	Retention *RetentionCall `protobuf:"bytes,40,opt,name=retention,proto3,oneof"`
+}
+
+type LedgerCall_Retired struct {
+	// It needs only the right to read.
+	Retired *RetiredCall `protobuf:"bytes,41,opt,name=retired,proto3,oneof"`
+}
+
 func (*LedgerCall_Transfer) isLedgerCall_Call() {}
 
 func (*LedgerCall_Void) isLedgerCall_Call() {}
@@ -1599,6 +1629,10 @@ func (*LedgerCall_BalanceAt) isLedgerCall_Call() {}
 func (*LedgerCall_Books) isLedgerCall_Call() {}
 
 func (*LedgerCall_Rules) isLedgerCall_Call() {}
+
+func (*LedgerCall_Retention) isLedgerCall_Call() {}
+
+func (*LedgerCall_Retired) isLedgerCall_Call() {}
 
 type NoArguments struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2099,8 +2133,11 @@ type LedgerReply struct {
 	First int64 `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
 	Last  int64 `protobuf:"varint,8,opt,name=last,proto3" json:"last,omitempty"`
 	// The period is over.
-	Final bool        `protobuf:"varint,9,opt,name=final,proto3" json:"final,omitempty"`
-	Books *BooksTerms `protobuf:"bytes,20,opt,name=books,proto3" json:"books,omitempty"`
+	Final     bool        `protobuf:"varint,9,opt,name=final,proto3" json:"final,omitempty"`
+	Books     *BooksTerms `protobuf:"bytes,20,opt,name=books,proto3" json:"books,omitempty"`
+	Retention *Retention  `protobuf:"bytes,40,opt,name=retention,proto3" json:"retention,omitempty"`
+	// The stored values of retired entries.
+	Retired [][]byte `protobuf:"bytes,41,rep,name=retired,proto3" json:"retired,omitempty"`
 	// How often the account has been frozen or unfrozen.
 	Turns         int64 `protobuf:"varint,21,opt,name=turns,proto3" json:"turns,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2210,6 +2247,20 @@ func (x *LedgerReply) GetFinal() bool {
 func (x *LedgerReply) GetBooks() *BooksTerms {
 	if x != nil {
 		return x.Books
+	}
+	return nil
+}
+
+func (x *LedgerReply) GetRetention() *Retention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *LedgerReply) GetRetired() [][]byte {
+	if x != nil {
+		return x.Retired
 	}
 	return nil
 }
@@ -2342,7 +2393,7 @@ var File_leasekeeper_v1_ledger_op_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\n" +
-	"\x1eleasekeeper/v1/ledger_op.proto\x12\x0eleasekeeper.v1\x1a\x1bleasekeeper/v1/ledger.proto\x1a!leasekeeper/v1/ledger_books.proto\"\x8f\x03\n" +
+	"\x1eleasekeeper/v1/ledger_op.proto\x12\x0eleasekeeper.v1\x1a\x1bleasekeeper/v1/ledger.proto\x1a!leasekeeper/v1/ledger_books.proto\x1a%leasekeeper/v1/ledger_retention.proto\"\x8f\x03\n" +
 	"\bLedgerOp\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12-\n" +
 	"\x05posts\x18\x02 \x01(\v2\x15.leasekeeper.v1.PostsH\x00R\x05posts\x127\n" +
@@ -2425,7 +2476,7 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x06repeat\x18\x04 \x01(\bR\x06repeat\x12,\n" +
 	"\x12expires_unix_milli\x18\x05 \x01(\x03R\x10expiresUnixMilli\x12\x1d\n" +
 	"\n" +
-	"hold_ended\x18\x06 \x01(\tR\tholdEnded\"\xaf\x04\n" +
+	"hold_ended\x18\x06 \x01(\tR\tholdEnded\"\xa7\x05\n" +
 	"\n" +
 	"LedgerCall\x12:\n" +
 	"\btransfer\x18\x01 \x01(\v2\x1c.leasekeeper.v1.TransferCallH\x00R\btransfer\x12\x14\n" +
@@ -2440,7 +2491,9 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\n" +
 	"balance_at\x18\x14 \x01(\x03H\x00R\tbalanceAt\x121\n" +
 	"\x05books\x18\x15 \x01(\v2\x19.leasekeeper.v1.BooksCallH\x00R\x05books\x121\n" +
-	"\x05rules\x18\x16 \x01(\v2\x19.leasekeeper.v1.RulesCallH\x00R\x05rulesB\x06\n" +
+	"\x05rules\x18\x16 \x01(\v2\x19.leasekeeper.v1.RulesCallH\x00R\x05rules\x12=\n" +
+	"\tretention\x18( \x01(\v2\x1d.leasekeeper.v1.RetentionCallH\x00R\tretention\x127\n" +
+	"\aretired\x18) \x01(\v2\x1b.leasekeeper.v1.RetiredCallH\x00R\aretiredB\x06\n" +
 	"\x04call\"\r\n" +
 	"\vNoArguments\"\xa7\x01\n" +
 	"\fTransferCall\x12\x0e\n" +
@@ -2474,7 +2527,7 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\n" +
 	"PeriodCall\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\xdc\x03\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\xaf\x04\n" +
 	"\vLedgerReply\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\tR\afailure\x12!\n" +
 	"\ffailure_bits\x18\x02 \x01(\rR\vfailureBits\x127\n" +
@@ -2487,7 +2540,9 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x05first\x18\a \x01(\x03R\x05first\x12\x12\n" +
 	"\x04last\x18\b \x01(\x03R\x04last\x12\x14\n" +
 	"\x05final\x18\t \x01(\bR\x05final\x120\n" +
-	"\x05books\x18\x14 \x01(\v2\x1a.leasekeeper.v1.BooksTermsR\x05books\x12\x14\n" +
+	"\x05books\x18\x14 \x01(\v2\x1a.leasekeeper.v1.BooksTermsR\x05books\x127\n" +
+	"\tretention\x18( \x01(\v2\x19.leasekeeper.v1.RetentionR\tretention\x12\x18\n" +
+	"\aretired\x18) \x03(\fR\aretired\x12\x14\n" +
 	"\x05turns\x18\x15 \x01(\x03R\x05turns\"\x8e\x02\n" +
 	"\tEntryLine\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x03R\x03seq\x12\x0e\n" +
@@ -2589,8 +2644,11 @@ var file_leasekeeper_v1_ledger_op_proto_goTypes = []any{
 	(*EntryLine)(nil),     // 26: leasekeeper.v1.EntryLine
 	(*BooksCall)(nil),     // 27: leasekeeper.v1.BooksCall
 	(*RulesCall)(nil),     // 28: leasekeeper.v1.RulesCall
-	(*Account)(nil),       // 29: leasekeeper.v1.Account
-	(*BooksTerms)(nil),    // 30: leasekeeper.v1.BooksTerms
+	(*RetentionCall)(nil), // 29: leasekeeper.v1.RetentionCall
+	(*RetiredCall)(nil),   // 30: leasekeeper.v1.RetiredCall
+	(*Account)(nil),       // 31: leasekeeper.v1.Account
+	(*BooksTerms)(nil),    // 32: leasekeeper.v1.BooksTerms
+	(*Retention)(nil),     // 33: leasekeeper.v1.Retention
 }
 var file_leasekeeper_v1_ledger_op_proto_depIdxs = []int32{
 	9,  // 0: leasekeeper.v1.LedgerOp.posts:type_name -> leasekeeper.v1.Posts
@@ -2619,20 +2677,23 @@ var file_leasekeeper_v1_ledger_op_proto_depIdxs = []int32{
 	24, // 23: leasekeeper.v1.LedgerCall.period:type_name -> leasekeeper.v1.PeriodCall
 	27, // 24: leasekeeper.v1.LedgerCall.books:type_name -> leasekeeper.v1.BooksCall
 	28, // 25: leasekeeper.v1.LedgerCall.rules:type_name -> leasekeeper.v1.RulesCall
-	19, // 26: leasekeeper.v1.TransferCall.legs:type_name -> leasekeeper.v1.LegCall
-	20, // 27: leasekeeper.v1.LegCall.hint:type_name -> leasekeeper.v1.AccountHint
-	23, // 28: leasekeeper.v1.StatementCall.after:type_name -> leasekeeper.v1.Bookmark
-	15, // 29: leasekeeper.v1.LedgerReply.receipts:type_name -> leasekeeper.v1.FirstAnswer
-	20, // 30: leasekeeper.v1.LedgerReply.hints:type_name -> leasekeeper.v1.AccountHint
-	29, // 31: leasekeeper.v1.LedgerReply.account:type_name -> leasekeeper.v1.Account
-	26, // 32: leasekeeper.v1.LedgerReply.entries:type_name -> leasekeeper.v1.EntryLine
-	23, // 33: leasekeeper.v1.LedgerReply.bookmark:type_name -> leasekeeper.v1.Bookmark
-	30, // 34: leasekeeper.v1.LedgerReply.books:type_name -> leasekeeper.v1.BooksTerms
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	29, // 26: leasekeeper.v1.LedgerCall.retention:type_name -> leasekeeper.v1.RetentionCall
+	30, // 27: leasekeeper.v1.LedgerCall.retired:type_name -> leasekeeper.v1.RetiredCall
+	19, // 28: leasekeeper.v1.TransferCall.legs:type_name -> leasekeeper.v1.LegCall
+	20, // 29: leasekeeper.v1.LegCall.hint:type_name -> leasekeeper.v1.AccountHint
+	23, // 30: leasekeeper.v1.StatementCall.after:type_name -> leasekeeper.v1.Bookmark
+	15, // 31: leasekeeper.v1.LedgerReply.receipts:type_name -> leasekeeper.v1.FirstAnswer
+	20, // 32: leasekeeper.v1.LedgerReply.hints:type_name -> leasekeeper.v1.AccountHint
+	31, // 33: leasekeeper.v1.LedgerReply.account:type_name -> leasekeeper.v1.Account
+	26, // 34: leasekeeper.v1.LedgerReply.entries:type_name -> leasekeeper.v1.EntryLine
+	23, // 35: leasekeeper.v1.LedgerReply.bookmark:type_name -> leasekeeper.v1.Bookmark
+	32, // 36: leasekeeper.v1.LedgerReply.books:type_name -> leasekeeper.v1.BooksTerms
+	33, // 37: leasekeeper.v1.LedgerReply.retention:type_name -> leasekeeper.v1.Retention
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_op_proto_init() }
@@ -2642,6 +2703,7 @@ func file_leasekeeper_v1_ledger_op_proto_init() {
 	}
 	file_leasekeeper_v1_ledger_proto_init()
 	file_leasekeeper_v1_ledger_books_proto_init()
+	file_leasekeeper_v1_ledger_retention_proto_init()
 	file_leasekeeper_v1_ledger_op_proto_msgTypes[0].OneofWrappers = []any{
 		(*LedgerOp_Posts)(nil),
 		(*LedgerOp_Balance)(nil),
@@ -2665,6 +2727,8 @@ func file_leasekeeper_v1_ledger_op_proto_init() {
 		(*LedgerCall_BalanceAt)(nil),
 		(*LedgerCall_Books)(nil),
 		(*LedgerCall_Rules)(nil),
+		(*LedgerCall_Retention)(nil),
+		(*LedgerCall_Retired)(nil),
 	}
 	file_leasekeeper_v1_ledger_op_proto_msgTypes[14].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_op_proto_msgTypes[21].OneofWrappers = []any{}

@@ -263,7 +263,7 @@ func (c *calendar) isBefore(ctx context.Context, seq int64, day Date) (before bo
 	case latest < day:
 		return true, nil
 	}
-	err = c.in.m.walk(ctx, c.in.scanGroup, c.in.scanArchive, seq, seq, func(e storedEntry) error {
+	err = c.in.l.walk(ctx, c.in.m, c.in.scanGroup, c.in.scanArchive, seq, seq, func(e storedEntry) error {
 		if before = e.timing == timeOfEarlierRelease && e.latestDate() < day; before {
 			return nil // The search for the next commit could only make its date earlier.
 		}

@@ -93,7 +93,7 @@ func (c *calendar) readBlocks(ctx context.Context, from, count int64) error {
 		in, block := *c.in, from+i // A history serves one goroutine.
 		reads.Go(func() error {
 			first, last := max(1, block*datedBlock), (block+1)*datedBlock-1
-			err := in.m.walk(ctx, in.scanGroup, in.scanArchive, first, min(last, c.head.seq), func(e storedEntry) error {
+			err := in.l.walk(ctx, in.m, in.scanGroup, in.scanArchive, first, min(last, c.head.seq), func(e storedEntry) error {
 				if e.timing.isOfCommit() {
 					found[i] = append(found[i], commitDate{e.Seq, DateOf(e.Time)})
 				}

@@ -165,7 +165,7 @@ func entryOf(line *api.EntryLine) DatedEntry {
 var errorBits = [...]error{
 	ErrDeclined, ErrConflict, ErrClosed, ErrHoldEnded, ErrPeriodClosed, ErrNotFound, ErrNoHold, ErrNoAccount, ErrNotEmpty, ErrCurrency, ErrRewritten, ErrInvalid,
 	client.ErrInvalid, client.ErrOverflow, client.ErrOutcomeUnknown, client.ErrUnavailable, client.ErrOverloaded, client.ErrDiskFull, client.ErrKeysLost,
-	client.ErrDenied, ErrFrozen,
+	client.ErrDenied, ErrFrozen, ErrColdUnavailable,
 }
 
 const (

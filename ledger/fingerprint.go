@@ -42,8 +42,7 @@ func (f *fingerprint) add(e Entry) {
 // extendFingerprint returns the operation that goes with deleting page, which was the oldest in the
 // group. Every archiver works out the same value for an entry, so the one that has got furthest wins.
 func (v move) extendFingerprint(ctx context.Context, page []*client.KeyValue) (client.Op, error) {
-	key := v.m.keys().of(movedKey)
-	stored, err := v.get(ctx, key)
+	stored, err := v.get(ctx, v.m.keys().of(movedKey))
 	if err != nil {
 		return client.Op{}, err
 	}
@@ -63,8 +62,14 @@ func (v move) extendFingerprint(ctx context.Context, page []*client.KeyValue) (c
 			f.add(e.Entry)
 		}
 	}
+	return v.m.keys().advanceFingerprint(f), nil
+}
+
+// advanceFingerprint stores f, unless the stored one has got as far.
+func (k keys) advanceFingerprint(f fingerprint) client.Op {
+	key := k.of(movedKey)
 	return client.Nested(client.Batch{
 		If:   []client.Condition{client.Field{Key: key, Index: lastMovedField, Count: movedFields}.Is(client.Less, f.last)},
 		Then: []client.Op{client.Put(key, fmt.Appendf(nil, "%d %d %d", f.first, f.last, f.hash))},
-	}), nil
+	})
 }

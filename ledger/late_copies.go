@@ -63,6 +63,15 @@ func (l *Ledger) lastIn(ctx context.Context, span client.Span) (*client.KeyValue
 	return nil, client.ErrNotFound
 }
 
+// scanLast is lastIn as a scanner, for reverse scans of one key.
+func (l *Ledger) scanLast(ctx context.Context, span client.Span, _ client.ScanOptions) (client.Page, error) {
+	kv, err := l.lastIn(ctx, span)
+	if errors.Is(err, client.ErrNotFound) {
+		return client.Page{}, nil
+	}
+	return client.Page{KeyValues: []*client.KeyValue{kv}}, err
+}
+
 // latestCopy returns the copy of an ID's record with the highest stamp, or else the plain one.
 func (l *Ledger) latestCopy(ctx context.Context, m Merchant, id string, plain *client.KeyValue) (*client.KeyValue, error) {
 	kv, err := l.lastIn(ctx, client.Prefix(m.keys().beforeStamp(id)+stampMark))
@@ -76,6 +85,7 @@ func (l *Ledger) latestCopy(ctx context.Context, m Merchant, id string, plain *c
 // plain is what the archive has under the ID. The requests on which the answer rests go through w.
 func (l *Ledger) confirmed(ctx context.Context, w *witness, m Merchant, id string, plain *client.KeyValue) (*client.KeyValue, error) {
 	witnessed := New(w)
+	witnessed.cold = l.cold
 	key := m.keys().id(liveIDs, id)
 	for range postAttempts {
 		h, live, err := witnessed.readHead(ctx, m, client.Get(key), client.Get(m.keys().of(listedKey)))

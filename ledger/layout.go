@@ -25,6 +25,8 @@ const (
 	listedKey = "}/listed"
 	// movedKey has the fingerprint of the entries that have left. It is missing until one has.
 	movedKey = "}/moved"
+	// retiredKey has the index of the entries that have left the cluster. It is missing until one has.
+	retiredKey = "}/retired"
 	// sweepKey exists while a client archives in the background.
 	sweepKey = "}/sweep"
 	// checkingKey is as checkedKey, and is raised when a check begins.
@@ -40,6 +42,8 @@ const (
 	// keeps them next to the live keys and in the merchant's region.
 	archiveEntries = "~e/"
 	archiveIDs     = account.ArchivedIDs
+	// spareIndexes has a copy of retiredKey, in case a recovery takes the group back to before the archive lost its entries.
+	spareIndexes = archiveEntries + "retired/" // + the checkpoint, and the last entry
 	// stampedIDs has a second copy of each record that is archived after a recovery.
 	stampedIDs = "~stamped/" // + the ID in hexadecimal, and a stamp
 	// refusalLists have the refused IDs that have left the group.
@@ -152,6 +156,8 @@ type storedEntry struct {
 	latest int64
 	timing timing
 	count  legCount
+	// value is the entry as it is stored. Only walk sets it.
+	value []byte
 }
 
 func (m Merchant) parseEntry(kv *client.KeyValue) (storedEntry, error) {

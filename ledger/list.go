@@ -162,7 +162,7 @@ func (list *listing) readArchive(ctx context.Context) error {
 		return list.delegateArchive(ctx)
 	}
 	wanted := list.next
-	page, err := list.scanArchive(ctx, list.m.keys().entries(archiveEntries, 1, wanted), list.rest())
+	page, err := list.l.older(ctx, list.m, list.scanGroup, list.scanArchive, run{1, wanted, true}, list.rest().MaxKeys)
 	if err == nil {
 		err = list.addStored(page.KeyValues)
 	}

@@ -1,11 +1,13 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"math/big"
 
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/rules/account"
+	"tallybrook.example/leasekeeper/internal/rules/retired"
 )
 
 // pageKeys is how many entries or IDs are read, copied or deleted at a time.
@@ -24,12 +26,16 @@ func (l *Ledger) Audit(ctx context.Context, m Merchant, visit func(Entry)) (Stat
 	if err := m.check(); err != nil {
 		return Statement{}, err
 	}
+	if visit == nil {
+		visit = func(Entry) {}
+	}
 	return l.audit(ctx, m, visit, l.checkIDs)
 }
 
 // idsCheck checks the IDs of the entries up to last, whose sum is given.
 type idsCheck func(ctx context.Context, m Merchant, last int64, entries receipts) error
 
+// audit takes the retired entries on the word of their summary if visit is nil.
 func (l *Ledger) audit(ctx context.Context, m Merchant, visit func(Entry), checkIDs idsCheck) (Statement, error) {
 	in := l.history(m)
 	s, err := in.statement(ctx)
@@ -54,7 +60,14 @@ func (l *Ledger) addUp(ctx context.Context, m Merchant, s summary, visit func(En
 	var sum, latest int64
 	var ids receipts
 	moved, days := fingerprint{first: s.moved.first}, daySums{sums: map[Date]*big.Int{}, running: s.running}
-	err := m.walk(ctx, l.kv.Scan, l.kv.Scan, 1, s.Entries, func(e storedEntry) error {
+	if x := s.retired; visit == nil && (x.MovedFirst == s.moved.first || s.moved.first > x.Last()) {
+		sum, latest, ids = x.Balance, x.Latest, receipts{x.Last(), x.Receipts}
+		if x.MovedFirst == s.moved.first && x.MovedFirst > 0 {
+			moved.last, moved.hash = x.Last(), x.MovedHash
+		}
+	}
+	skipped := ids.count
+	err := l.walk(ctx, m, l.kv.Scan, l.kv.Scan, skipped+1, s.Entries, func(e storedEntry) error {
 		sum, latest = sum+e.Amount, max(latest, e.Time.UnixMilli())
 		if days.add(e.Entry); e.Effective != 0 {
 			latest = e.latest
@@ -69,7 +82,9 @@ func (l *Ledger) addUp(ctx context.Context, m Merchant, s summary, visit func(En
 		if s.moved.first <= e.Seq && e.Seq <= s.moved.last {
 			moved.add(e.Entry)
 		}
-		visit(e.Entry)
+		if visit != nil {
+			visit(e.Entry)
+		}
 		return nil
 	})
 	if err != nil {
@@ -78,7 +93,7 @@ func (l *Ledger) addUp(ctx context.Context, m Merchant, s summary, visit func(En
 	if sum != s.Balance {
 		return m.damaged("the balance is %d, but the %d entries add up to %d", s.Balance, s.Entries, sum)
 	}
-	if err := m.checkDaySums(&days, s.daySums); err != nil {
+	if err := m.checkDaySums(&days, s.daySums); err != nil && skipped == 0 {
 		return err
 	}
 	if err := checkIDs(ctx, m, s.Entries, ids); err != nil || moved == s.moved {
@@ -90,7 +105,8 @@ func (l *Ledger) addUp(ctx context.Context, m Merchant, s summary, visit func(En
 // summary is what a key group says of its whole ledger.
 type summary struct {
 	Statement
-	moved fingerprint
+	moved   fingerprint
+	retired retired.Index
 	// running is the running day, and daySums has the keys of the other days' sums.
 	running Date
 	daySums []*client.KeyValue
@@ -103,7 +119,8 @@ func (in *history) statement(ctx context.Context) (summary, error) {
 		client.Scan(k.entries(liveEntries, 1, maxSeq), client.ScanOptions{Reverse: true, MaxKeys: 1, KeysOnly: true}),
 		client.Get(k.of(movedKey)),
 		client.Scan(client.Prefix(k.of(openHolds)), client.ScanOptions{MaxKeys: checkedHolds}),
-		client.Scan(client.Prefix(k.of(account.DaySums)), client.ScanOptions{}))
+		client.Scan(client.Prefix(k.of(account.DaySums)), client.ScanOptions{}),
+		client.Get(k.of(retiredKey)))
 	if err == nil {
 		err = m.checkFunds(h, found[2])
 	}
@@ -114,7 +131,9 @@ func (in *history) statement(ctx context.Context) (summary, error) {
 		return summary{}, m.damaged("%d entries were counted, but the newest is %q", h.seq, newest[0].Key)
 	}
 	s := summary{Statement: Statement{Entries: h.seq, Balance: h.balance}, running: Date(account.DayIn(h.latest)), daySums: found[3].Kvs}
-	s.moved, err = m.parseFingerprint(found[1])
+	if s.moved, err = m.parseFingerprint(found[1]); err == nil {
+		s.retired, err = m.parseIndex(found[4].Kvs)
+	}
 	return s, err
 }
 
@@ -123,37 +142,36 @@ type scanner func(context.Context, client.Span, client.ScanOptions) (client.Page
 
 // walk shows visit the entries from first to last, wherever they are kept. As in
 // entry, the live keys come first.
-func (m Merchant) walk(ctx context.Context, group, archive scanner, first, last int64, visit func(storedEntry) error) error {
+func (l *Ledger) walk(ctx context.Context, m Merchant, group, archive scanner, first, last int64, visit func(storedEntry) error) error {
 	for first <= last {
-		page, next, err := m.pageFrom(ctx, group, liveEntries, first, last)
-		if err == nil && len(page) == 0 {
+		end := min(last, first+pageKeys-1)
+		page, err := group(ctx, m.keys().entries(liveEntries, first, end), client.ScanOptions{MaxKeys: pageKeys})
+		if err != nil {
+			return err
+		}
+		entries, next, err := m.runFrom(page, first)
+		if err == nil && len(entries) == 0 {
 			// From the next live entry on, the archive may have those that a recovery has lost.
-			page, _, err = m.pageFrom(ctx, archive, archiveEntries, first, next-1)
+			entries, err = l.olderFrom(ctx, m, group, archive, first, cmp.Or(next, end+1)-1)
 		}
 		if err != nil {
 			return err
 		}
-		if len(page) == 0 {
+		if len(entries) == 0 {
 			return m.damaged("entry %d is missing", first)
 		}
-		for _, e := range page {
+		for _, e := range entries {
 			if err := visit(e); err != nil {
 				return err
 			}
 		}
-		first += int64(len(page))
+		first += int64(len(entries))
 	}
 	return nil
 }
 
-// pageFrom returns an unbroken run of entries that starts with first, or none. The place
-// has no other entry from first up to next.
-func (m Merchant) pageFrom(ctx context.Context, scan scanner, place string, first, last int64) (_ []storedEntry, next int64, _ error) {
-	last = min(last, first+pageKeys-1)
-	page, err := scan(ctx, m.keys().entries(place, first, last), client.ScanOptions{MaxKeys: pageKeys})
-	if err != nil {
-		return nil, 0, err
-	}
+// runFrom returns the unbroken run of a page's entries that starts with first, and the number of the entry after the break, or 0.
+func (m Merchant) runFrom(page client.Page, first int64) (_ []storedEntry, next int64, _ error) {
 	entries := make([]storedEntry, 0, len(page.KeyValues))
 	for _, kv := range page.KeyValues {
 		e, err := m.parseEntry(kv)
@@ -163,17 +181,26 @@ func (m Merchant) pageFrom(ctx context.Context, scan scanner, place string, firs
 		if err != nil || e.Seq != first+int64(len(entries)) {
 			return entries, e.Seq, err
 		}
+		e.value = kv.Value
 		entries = append(entries, e)
 	}
-	if n := len(entries); n > 0 {
+	return entries, 0, nil
+}
+
+// olderFrom returns an unbroken run of the entries that have left the group, which starts with first, or none.
+func (l *Ledger) olderFrom(ctx context.Context, m Merchant, group, archive scanner, first, last int64) ([]storedEntry, error) {
+	page, err := l.older(ctx, m, group, archive, run{first, last, false}, pageKeys)
+	if err != nil {
+		return nil, err
+	}
+	entries, next, err := m.runFrom(page, first)
+	if n := len(entries); n > 0 && next == 0 && err == nil && page.Rest != nil {
+		// The page may have ended between two copies of an entry.
 		last = entries[n-1].Seq
-		if place == archiveEntries && page.Rest != nil {
-			// The page may have ended between two copies of an entry.
-			page, err = scan(ctx, m.keys().entries(place, last, last), client.ScanOptions{Reverse: true, MaxKeys: 1})
-			if len(page.KeyValues) > 0 {
-				entries[n-1], err = m.parseEntry(page.KeyValues[0])
-			}
+		if page, err = l.older(ctx, m, group, archive, run{last, last, true}, 1); len(page.KeyValues) > 0 {
+			entries[n-1], err = m.parseEntry(page.KeyValues[0])
+			entries[n-1].value = page.KeyValues[0].Value
 		}
 	}
-	return entries, last + 1, err
+	return entries, err
 }

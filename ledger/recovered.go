@@ -167,7 +167,7 @@ func (l *Ledger) check(ctx context.Context, m Merchant, c checkpoint) error {
 		return err
 	}
 	key := m.keys().of(checkedKey)
-	_, err := l.audit(ctx, m, func(Entry) {}, l.checkRecoveredIDs)
+	_, err := l.audit(ctx, m, nil, l.checkRecoveredIDs) // Posts wait for this, so it must not need the bucket.
 	if damage, is := errors.AsType[*DamageError](err); is {
 		return m.damaged("after a recovery, %s. A repeat could apply twice. To take posts all the same, set %s to %d", damage.Problem, key, c)
 	} else if err != nil {

@@ -55,6 +55,11 @@ func (l *Ledger) kindOfFirst(ctx context.Context, m Merchant, id string, record 
 	if record.refusal != "" {
 		return readNote(ctx, l, m, kindNoteID(id), kindPost, kindLeg)
 	}
+	if x, err := m.readIndex(ctx, l.scanLast); err != nil {
+		return "", err
+	} else if record.seq <= x.Last() && !x.Mimics {
+		return kindLeg, nil // A repeat must not need the bucket.
+	}
 	e, err := l.entry(ctx, m, record.seq)
 	if isDamage(err) || err == nil && !record.isReceiptOf(id, e.Entry) {
 		// Lookup can tell damage from a recovery since the record was read.

@@ -36,6 +36,9 @@ func (s Server) Serve(ctx context.Context, op *api.LedgerOp, id *api.RequestID, 
 	} else if books := op.GetWhole().GetBooks(); books != nil {
 		out.Reply = new(api.LedgerReply)
 		out.Reply.Books, err = s.books(ctx, books)
+	} else if retention := op.GetWhole().GetRetention(); retention != nil {
+		out.Reply = new(api.LedgerReply)
+		out.Reply.Retention, err = s.retention(ctx, retention)
 	} else {
 		out.Reply = new(api.LedgerReply)
 		err = s.whole(ctx, merchantOfGroup(op.Account), op.GetWhole(), id, out.Reply)
@@ -127,6 +130,9 @@ func (s Server) whole(ctx context.Context, m Merchant, whole *api.LedgerCall, id
 		return err
 	case *api.LedgerCall_Older:
 		return s.older(ctx, m, call.Older, reply)
+	case *api.LedgerCall_Retired:
+		reply.Retired, err = s.retired(ctx, m, call.Retired)
+		return err
 	case *api.LedgerCall_Statement:
 		return s.statement(ctx, m, call.Statement, reply)
 	case *api.LedgerCall_Period:

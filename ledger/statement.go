@@ -43,7 +43,7 @@ func (in *history) entriesAfter(ctx context.Context, mark *Bookmark, last int64,
 		// It would stay a bare number, by which no later call could tell whether entries have been lost.
 		first, last, visit = mark.Last, mark.Last, func(storedEntry) bool { return true }
 	}
-	err = in.m.walk(ctx, in.scanGroup, in.scanArchive, first, last, func(e storedEntry) error {
+	err = in.l.walk(ctx, in.m, in.scanGroup, in.scanArchive, first, last, func(e storedEntry) error {
 		mark.pass(e.Entry)
 		if !visit(e) {
 			return errEnough
@@ -100,7 +100,7 @@ func (in *history) resume(ctx context.Context, mark *Bookmark) (int64, error) {
 	if mark.First > 0 && (then != now || mark.Last > h.seq) {
 		found := fingerprint{first: mark.First}
 		if mark.Last <= h.seq {
-			err = in.m.walk(ctx, in.scanGroup, in.scanArchive, mark.First, mark.Last, func(e storedEntry) error {
+			err = in.l.walk(ctx, in.m, in.scanGroup, in.scanArchive, mark.First, mark.Last, func(e storedEntry) error {
 				found.add(e.Entry)
 				return nil
 			})

@@ -3,6 +3,8 @@ package ledger
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"hash/maphash"
 
@@ -22,12 +24,12 @@ type receipts struct {
 var hashSeed = maphash.MakeSeed()
 
 func (r *receipts) add(id string, record idRecord) {
-	type receipt struct {
-		id string
-		idRecord
-	}
+	// The sum of an account's retired entries is stored, so every process must hash alike.
+	b := make([]byte, 0, 256)
+	b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, uint64(record.seq)), uint64(record.balance))
+	sum := sha256.Sum256(append(append(b, record.content[:]...), id...))
 	r.count++
-	r.hash += maphash.Comparable(hashSeed, receipt{id, record})
+	r.hash += binary.BigEndian.Uint64(sum[:])
 }
 
 // checkIDs checks that each entry up to last is the one that its ID's record names,
@@ -108,7 +110,7 @@ func (l *Ledger) checkRecords(ctx context.Context, m Merchant, last int64) error
 		var checks errgroup.Group
 		checks.SetLimit(purgeWrites)
 		errs := make([]error, pageKeys)
-		err := m.walk(ctx, l.kv.Scan, l.kv.Scan, first, min(last, first+pageKeys-1), func(e storedEntry) error {
+		err := l.walk(ctx, m, l.kv.Scan, l.kv.Scan, first, min(last, first+pageKeys-1), func(e storedEntry) error {
 			checks.Go(func() error {
 				errs[e.Seq-first] = l.checkRecord(ctx, m, e.Entry)
 				return nil

@@ -36,6 +36,7 @@ func newLedgerCommand() *cobra.Command {
 		newLedgerLowerFloorCommand(),
 		newLedgerClosePeriodCommand(),
 		newLedgerBooksCommand(),
+		newLedgerRetentionCommand(),
 	)
 	cmd.Long = cmd.Short + `.
 

@@ -34,13 +34,18 @@ const (
 var ledgerReads = []string{
 	api.Ledger_GetAccount_FullMethodName, api.Ledger_ListAccounts_FullMethodName, api.Ledger_Lookup_FullMethodName, api.Ledger_TornTransfers_FullMethodName,
 	api.Ledger_Statement_FullMethodName, api.Ledger_Reconcile_FullMethodName, api.Ledger_TrialBalance_FullMethodName,
-	api.Ledger_Balance_FullMethodName, api.Ledger_GetBooks_FullMethodName,
+	api.Ledger_Balance_FullMethodName, api.Ledger_GetBooks_FullMethodName, api.Ledger_GetRetention_FullMethodName,
 }
 
 // withLedger calls use with the nodes' Ledger service, which is all that a certificate for the ledger may call.
 // Each call is repeated until it has a final answer or --timeout has passed. Its errors are ready to show.
 func (c *cluster) withLedger(use func(api.LedgerClient) error) error {
-	security, err := certs.CallerDialing(c.certs, certs.Client)
+	return c.withLedgerAs(certs.Client, use)
+}
+
+// withLedgerAs is withLedger for calls that need the given role.
+func (c *cluster) withLedgerAs(need certs.Role, use func(api.LedgerClient) error) error {
+	security, err := certs.CallerDialing(c.certs, need)
 	if err != nil {
 		return err
 	}

@@ -46,6 +46,7 @@ var kinds = []struct {
 	{client.ErrRewritten, kind{"rewritten", codes.OutOfRange}},
 	{client.ErrCompacted, kind{"compacted", codes.OutOfRange}},
 	{client.ErrOtherCluster, kind{"other-cluster", codes.FailedPrecondition}},
+	{ledger.ErrColdUnavailable, kind{"cold-unavailable", codes.Unavailable}},
 	{ledger.ErrInvalid, kind{"invalid", codes.InvalidArgument}},
 	{client.ErrInvalid, kind{"invalid", codes.InvalidArgument}},
 	{client.ErrOutcomeUnknown, outcomeUnknown},

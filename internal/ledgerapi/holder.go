@@ -42,6 +42,7 @@ type Holder struct {
 	// Follow is the node's Feed service for nodes, and is set before the first call.
 	Follow client.FollowFunc
 
+	kv      holdersStore
 	server  ledger.Server
 	store   ServeFunc
 	route   Route
@@ -60,7 +61,8 @@ func NewHolder(cluster string, store ServeFunc, route Route) *Holder {
 	follow := client.FollowFunc(func(ctx context.Context, req *api.FeedRequest, deliver func(*api.FeedResponse) error) error {
 		return h.Follow(ctx, req, deliver)
 	})
-	h.server = ledger.NewServer(ledger.NewInCluster(holdersStore{follow.Through(h.do).(*client.Client)}, cluster))
+	h.kv = holdersStore{follow.Through(h.do).(*client.Client)}
+	h.server = ledger.NewServer(ledger.NewInCluster(h.kv, cluster))
 	return h
 }
 
@@ -131,7 +133,7 @@ func (h *Holder) start(req *api.Request, begun *api.Response, ticket *admission.
 }
 
 func (h *Holder) run(ctx context.Context, c *call, begun *api.Posted) *api.Response {
-	if whole := c.op.GetWhole(); whole.GetStatement() != nil || whole.GetOlder() != nil {
+	if whole := c.op.GetWhole(); whole.GetStatement() != nil || whole.GetOlder() != nil || whole.GetRetired() != nil {
 		select {
 		case h.paging <- struct{}{}:
 			defer func() { <-h.paging }()

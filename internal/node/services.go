@@ -121,6 +121,7 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	api.RegisterScrubServer(s.Nodes, m.scrubber)
 	api.RegisterRecoveryServer(s.Clients, m.recovery())
 	m.serveUpgrades(s, local)
+	api.RegisterRetentionLocalServer(s.Nodes, m.retention)
 	api.RegisterKVServer(s.Nodes, forNodes)
 	api.RegisterAdminLocalServer(s.Nodes, local)
 	peerpb.RegisterFormationServer(s.Nodes, memberFormation{m.lobby.formation, m})

@@ -47,7 +47,7 @@ const (
 	Editions
 	// LedgerOps lets leaseholders evaluate the ledger's calls, and store a key's writer with it.
 	LedgerOps
-	// Books lets entries have effective dates, accounts have rules, and ranges keep the terms of the ledger's books.
+	// Books lets entries have effective dates and leave the cluster, accounts have rules, and ranges keep the terms of the ledger's books.
 	Books
 	// ShortTimeouts lets a busy node ask for timeouts and promises of under 250 ms.
 	ShortTimeouts
@@ -65,7 +65,7 @@ var features = [...]struct {
 	MeasuredTrips: {"measured round trips", V5},
 	Editions:      {"editions in frames", V5},
 	LedgerOps:     {"the ledger's own operations", V5},
-	Books:         {"effective dates, the books' settings and accounts' rules", V5},
+	Books:         {"effective dates, retention, the books' settings and accounts' rules", V5},
 	ShortTimeouts: {"short timeouts", V5},
 	WholeGroups:   {"saving the survivors of a key group", V5},
 	Tails:         {"nodes' reports of their tails", V5},

@@ -54,6 +54,10 @@ func (g *Guard) recordRuleChange(who *auth.Caller, req *api.Request) {
 		if last := call.Books.GetClose(); last != 0 {
 			record(api.Ledger_ClosePeriod_FullMethodName, ledger.Date(last).String())
 		}
+	case *api.LedgerCall_Retention:
+		if set := call.Retention.GetSet(); set != nil {
+			record(api.Ledger_SetRetention_FullMethodName, describe(auth.Command, set))
+		}
 	case *api.LedgerCall_Rules:
 		if turn := call.Rules.GetTurn(); turn%2 != 0 {
 			record(api.Ledger_FreezeAccount_FullMethodName, keys.Text(op.Account))

@@ -14,6 +14,10 @@ import (
 // BooksKey has the terms of the books. It is missing until they are first changed.
 const BooksKey = "_ledger/{books}"
 
+// RetentionKey has the policies by which old entries leave. Only an admin may write it, since nodes write to the places
+// that it names. It has no digit, so no number that a batch splices into a key can make it.
+const RetentionKey = "_ledger/{retention}"
+
 // Books is a range's copy of the terms that hold for all accounts. It never changes, and nil stands for those of new books.
 //
 // The copy is part of the range's replicated state, so a holder needs neither a read of BooksKey nor a clock to

@@ -23,6 +23,11 @@ func Check(op *api.LedgerOp) error {
 	} else if books != nil {
 		return fmt.Errorf("a call about the books has the key group %s", BooksKey)
 	}
+	if retention := op.GetWhole().GetRetention(); retention != nil && string(op.Account) == RetentionKey {
+		return nil
+	} else if retention != nil {
+		return fmt.Errorf("a call about retention has the key group %s", RetentionKey)
+	}
 	if !IsGroup(op.GetAccount()) {
 		return fmt.Errorf("%.200q is not the key group of an account, such as east/{00000042}", op.GetAccount())
 	}
@@ -54,6 +59,10 @@ func Writes(op *api.LedgerOp) bool {
 	switch call := op.GetWhole().GetCall().(type) {
 	case *api.LedgerCall_Books:
 		return call.Books.GetSet() != nil || call.Books.GetClose() != 0
+	case *api.LedgerCall_Retention:
+		return call.Retention.GetSet() != nil
+	case *api.LedgerCall_Retired:
+		return false
 	case *api.LedgerCall_Rules:
 		return ChangesRules(call.Rules)
 	case *api.LedgerCall_BalanceAt, *api.LedgerCall_State, *api.LedgerCall_Lookup, *api.LedgerCall_Older, *api.LedgerCall_Statement, *api.LedgerCall_Period:

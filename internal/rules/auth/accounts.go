@@ -52,6 +52,9 @@ func (c *Caller) MayUseAccounts(class Class, req proto.Message) error {
 
 // mayCallLedger returns an error unless the caller may send op, which has yet to be checked.
 func (c *Caller) mayCallLedger(op *api.LedgerOp) error {
+	if op.GetWhole().GetRetention() != nil {
+		return c.mayUseRetention()
+	}
 	if c.Rights == nil {
 		return nil
 	}
@@ -76,6 +79,13 @@ func (c *Caller) mayCallLedger(op *api.LedgerOp) error {
 	if (op.GetPosts().GetUpkeep() != nil || op.GetLeg() != nil) && !c.Rights.hasPrefix(Write, group) {
 		// By claiming to have looked in the archive, it could have an ID paid twice. A lone leg would make money.
 		return c.lacks(Write, fmt.Sprintf("the keys of %.200q", group))
+	}
+	return nil
+}
+
+func (c *Caller) mayUseRetention() error {
+	if err := c.Has(Admin); err != nil {
+		return fmt.Errorf("permission denied: retention decides where nodes write, so %w", err)
 	}
 	return nil
 }

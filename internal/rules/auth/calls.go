@@ -41,6 +41,8 @@ var calls = tabulate(map[string]map[Class][]string{
 	"leasekeeper.v1.Ledger": {
 		ReadsLedger:   {"Balance", "List", "Lookup", "Statement", "GetAccount", "ListAccounts", "Reconcile", "Feed", "TrialBalance", "TornTransfers", "GetBooks"},
 		BatchesLedger: {"Batch", "BatchStream"},
+		Query:         {"GetRetention"},
+		Command:       {"SetRetention"},
 		WritesLedger:  {"Post", "PostAll", "OpenAccount", "CloseAccount", "Transfer", "Hold", "Capture", "Void", "FreezeAccount", "UnfreezeAccount", "LowerFloor", "SetBooks", "ClosePeriod"},
 	},
 	"leasekeeper.v1.Admin": {

@@ -30,6 +30,8 @@ var (
 		"LegOp.currency", "LegOp.hold", "LegOp.stopped",
 		"Posting.effective_date", "LedgerTransferRequest.effective_date", "BalanceRequest.at", "TrialBalanceRequest.at", "ClosePeriodRequest.date", "SetBooksRequest.zone",
 		"RulesCall.currency",
+		// Only an admin may send these.
+		"RetentionPolicy.prefix", "RetentionPolicy.cold",
 		// This only narrows a listing's prefix.
 		"ListAccountsRequest.after",
 		// These are checked by MayUseAccounts.

@@ -5,6 +5,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // MaySend returns an error unless the caller has a right to every key that the batch could
@@ -114,6 +115,9 @@ func (w *walk) scan(scan *api.Scan) error {
 
 func (w *walk) key(right Right, key []byte, splices []*api.Splice) error {
 	w.namesKey = true
+	if right == Write && string(key) == account.RetentionKey {
+		return w.caller.mayUseRetention()
+	}
 	if !w.restricted {
 		return nil
 	}
