@@ -205,6 +205,7 @@ func tableOfCalls() map[string][]attempt {
 	add(v1+"Ledger", "Batch BatchStream", attempt{clients, empty}) // TestEachCallOfABatchNeedsItsOwnRights has their calls.
 	add(v1+"Ledger", "TornTransfers SetBooks ClosePeriod", attempt{unrestricted, empty})
 	add(v1+"Ledger", "GetBooks", attempt{clients, empty})
+	add(v1+"Ledger", "SetRetention GetRetention", attempt{operators, empty})
 	add(v1+"Feed", "Pull", eastAndWest(readers, func(r string) proto.Message { return &api.PullRequest{Feed: feedOf(r), Credit: 1} })...)
 	for allowed, methods := range map[string]string{clients: "Balance List Lookup Statement GetAccount ListAccounts Reconcile", ledgerWriters: "Post PostAll Transfer Hold Capture Void OpenAccount CloseAccount FreezeAccount UnfreezeAccount", writers: "LowerFloor"} {
 		for method := range strings.FieldsSeq(methods) {

@@ -51,7 +51,7 @@ type node struct {
 	*Keeper
 	books  *ledger.Ledger
 	server ledger.Server
-	// life, unless it is negative, counts down the writes that still arrive. The last one's answer is lost.
+	// life counts down the writes that still arrive. The last one's answer is lost.
 	life atomic.Int64
 	// fault is what the bucket does wrong, and uses counts its reads and writes.
 	fault atomic.Pointer[bucketFault]
@@ -85,20 +85,16 @@ func newWorld(t *testing.T, nodes int) *world {
 
 func (w *world) newNode(id ranges.NodeID) *node {
 	n := new(node)
-	n.life.Store(-1)
+	n.life.Store(math.MaxInt64)
 	n.fault.Store(new(bucketFault))
 	kv := typed{client.Through(func(_ context.Context, req *api.Request) (*api.Response, error) {
 		if shape, _ := batch.Check(req); shape.Writes {
-			for life := n.life.Load(); life >= 0; life = n.life.Load() {
-				if life == 0 {
-					return nil, errKilled
-				} else if !n.life.CompareAndSwap(life, life-1) {
-					continue
-				} else if life == 1 {
-					_, err := w.run(req)
-					return nil, errors.Join(errKilled, err)
-				}
-				break
+			switch life := n.life.Add(-1); {
+			case life < 0:
+				return nil, errKilled
+			case life == 0:
+				_, err := w.run(req)
+				return nil, errors.Join(errKilled, err)
 			}
 		}
 		return w.run(req)
