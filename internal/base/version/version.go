@@ -55,6 +55,8 @@ const (
 	WholeGroups
 	// Tails lets nodes tell each other how promptly they work.
 	Tails
+	// FencedCommits lets a leader log its acquisition while the last holder may still be serving.
+	FencedCommits
 )
 
 var features = [...]struct {
@@ -69,6 +71,7 @@ var features = [...]struct {
 	ShortTimeouts: {"short timeouts", V5},
 	WholeGroups:   {"saving the survivors of a key group", V5},
 	Tails:         {"nodes' reports of their tails", V5},
+	FencedCommits: {"fenced commits", V5},
 }
 
 func (f Feature) String() string { return features[f].name }

@@ -18,6 +18,9 @@ const (
 // savedProve is how a Prove is logged if it is SavedFirst.
 const savedProve Kind = 30
 
+// earlyAcquire is how an Acquire is logged if it is Early.
+const earlyAcquire Kind = 31
+
 // successionPrefix is no kind. It comes before a command that has a Succession, with that.
 const successionPrefix Kind = 20
 
@@ -45,14 +48,19 @@ func (c *Command) logged() Kind {
 		return lossWrite
 	case c.SavedFirst:
 		return savedProve
+	case c.Early:
+		return earlyAcquire
 	}
 	return c.Kind
 }
 
 // Least returns the lowest version, of those that this program speaks, whose logs may hold c.
 func (c *Command) Least() version.Cluster {
-	if c.Books != nil {
+	switch {
+	case c.Books != nil:
 		return version.Books.Least()
+	case c.Early:
+		return version.FencedCommits.Least()
 	}
 	return version.Oldest
 }
@@ -61,8 +69,9 @@ func (c *Command) Least() version.Cluster {
 func (c *Command) layout(logged Kind, x *codec) {
 	switch logged {
 	case Nothing, Renew, Request:
-	case Acquire:
+	case Acquire, earlyAcquire:
 		if x.reading {
+			c.Kind, c.Early = Acquire, logged == earlyAcquire
 			c.Seen, c.Holder = readLease(&x.from), readHolder(&x.from)
 		} else {
 			x.to = appendHolder(appendLease(x.to, c.Seen), c.Holder)
@@ -229,6 +238,8 @@ func unlogged(logged Kind) Kind {
 		return Write
 	case savedProve:
 		return Prove
+	case earlyAcquire:
+		return Acquire
 	default:
 		return logged
 	}

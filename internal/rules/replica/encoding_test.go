@@ -17,6 +17,7 @@ import (
 
 var commands = []Command{
 	{Kind: Acquire, Period: later, Epoch: 100, Seen: held.Release(2), Holder: rival},
+	{Kind: Acquire, Period: later, Time: 5, Seen: held, Holder: rival, Early: true},
 	{Kind: Renew, Sequence: 3, Period: later, Epoch: 1 << 63},
 	{Kind: Renew, Sequence: 3, Period: later, Succession: lease.Succession{Heirs: lease.Heirs{2, 5}, Load: 25_000}},
 	{Kind: Renew, Sequence: 3, Period: later, Redates: true, Time: 5},

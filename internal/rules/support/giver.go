@@ -27,6 +27,8 @@ type Giver struct {
 	// until is when the last of the promises to process runs out, and formerUntil
 	// covers all those from before the last change of process.
 	until, formerUntil clock.Mono
+	// theirUntil is until on the clock of process, which counts each promise from when it sent the heartbeat.
+	theirUntil clock.Mono
 }
 
 type openQuestion struct {
@@ -53,7 +55,17 @@ func (g *Giver) Heartbeat(process ranges.ProcessID, sent clock.Time, arrived, no
 	}
 	// A short promise does not end a longer one that was given before it.
 	g.promise.Heartbeat, g.promise.Length, g.until = sent, length, max(g.until, arrived.Add(length))
+	g.theirUntil = max(g.theirUntil, sent.Mono.Add(length))
 	return true
+}
+
+// Date returns that of the promises so far to process. It is zero while any may run that the Giver has forgotten.
+func (g *Giver) Date(process ranges.ProcessID, now clock.Mono) Date {
+	if process != g.process || now < g.formerUntil {
+		return Date{}
+	}
+	last := g.promise.Heartbeat.Mono
+	return Date{Heartbeat: last, Length: g.theirUntil.Sub(last)}
 }
 
 // lapsed reports whether every promise has run out. That alone does not end the streak: until somebody has been

@@ -140,3 +140,20 @@ func TestOneNameTooManyEndsTheStreak(t *testing.T) {
 		t.Errorf("after %d names it answers %d and promises %+v", len(full.Names), until-start, next)
 	}
 }
+
+func TestADateCoversEveryPromiseThatMayBeRunning(t *testing.T) {
+	g := supporting()
+	g.Heartbeat(1, at(6), start+5, start+5, 10)
+	date := g.Date(1, start+5)
+	if want := (Date{Heartbeat: at(6).Mono, Length: MaxLength - at(6).Mono.Sub(at(1).Mono)}); date != want {
+		t.Errorf("after a long promise and a short one, the date is %+v, and not %+v", date, want)
+	}
+	if early, same := date.Due(date.Heartbeat-1, 70), date.Due(date.Heartbeat, 70); early != clock.Never || same != clock.Mono(70).Add(date.Length) {
+		t.Errorf("it is due at %d by an earlier heartbeat, and at %d by its own", early, same)
+	}
+	g.Heartbeat(2, at(1), start+6, start+6, 10)
+	g.Heartbeat(1, at(7), start+7, start+7, 10)
+	if date := g.Date(1, start+period-1); date != (Date{}) {
+		t.Errorf("it has forgotten a promise that still runs, and gives the date %+v", date)
+	}
+}

@@ -2,6 +2,7 @@ package support
 
 import (
 	"slices"
+	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -22,6 +23,24 @@ type Question struct {
 	Term  uint64
 	Asker ranges.ReplicaID
 	About Subject
+}
+
+// Date says that a voter's promises all end within Length of when their holder sent Heartbeat, which is a
+// time on the holder's clock. An asker that has heard the holder since then need not count the voter's round trip.
+type Date struct {
+	Heartbeat clock.Mono
+	Length    time.Duration
+}
+
+// Due returns when the promises will have run out, on the clock of an asker at which something that
+// the holder sent has arrived. It returns clock.Never if that shows nothing.
+//
+// An earlier heartbeat is no use, however little earlier: the holder's clock may have stopped between the two.
+func (d Date) Due(sent, arrived clock.Mono) clock.Mono {
+	if d.Heartbeat == 0 || arrived == 0 || sent < d.Heartbeat {
+		return clock.Never
+	}
+	return arrived.Add(d.Length)
 }
 
 // Inquiry gathers the answers to one replica's question in one term.

@@ -14,8 +14,8 @@
 //     lease's term, after learning of that streak.
 //   - Before it takes a promise, it stops counting the giver for each range that the
 //     promise names, in every term below the one named.
-//   - A leader replaces the lease only when the answers of a majority of the voters
-//     have come due, to questions that it put after it stood in its present term.
+//   - A leader commits an entry that replaces the lease only when the answers of a majority
+//     of the voters have come due, to questions that it put after it stood in its present term.
 //
 // The two majorities share a voter. The holder cannot count that voter's promises from
 // before the question, which have run out, nor later ones in the same streak, which name

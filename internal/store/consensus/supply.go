@@ -95,6 +95,19 @@ func (g *Group) AsAppend(m *Message) (Message, bool) {
 	return as, g.gainsFrom(m)
 }
 
+// LacksOnlyEntries reports whether m asks for a vote from a log that is the start of this one, and ends in the same term.
+// AnswerFetch then takes m for a Fetch.
+func (g *Group) LacksOnlyEntries(m *Message) bool {
+	last := g.node.Last()
+	return m.Kind == Vote && m.logTerm == last.Term && m.index < last.Index && g.node.Position(m.index) == m.position()
+}
+
+// VotedAgainst reports whether a voter has refused the replica's latest campaign.
+func (g *Group) VotedAgainst(voter ranges.ReplicaID) bool { return g.node.VotedAgainst(voter) }
+
+// Concede makes a candidate a follower in the same term.
+func (g *Group) Concede() { g.act((*raft.Node).Concede) }
+
 // gainsFrom spares a candidate that a majority has backed already, since new entries would end its campaign.
 func (g *Group) gainsFrom(m *Message) bool {
 	return len(m.entries) > 0 && raft.MoreRecent(m.end, g.node.Last()) && !g.Leading() && g.node.Role() != raft.Candidate

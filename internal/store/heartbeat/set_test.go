@@ -108,7 +108,7 @@ func TestHeartbeatsShowThatTheHolderCanWork(t *testing.T) {
 		p = newPair(t)
 		harm(p, true)
 		p.run(health.UsualTimeout + 3*health.QuickInterval)
-		until, _ := p.voter.link.Ask(support.Question{About: support.Subject{Node: 1, Process: 1}}, p.now.Mono)
+		until, _, _ := p.voter.link.Ask(support.Question{About: support.Subject{Node: 1, Process: 1}}, p.now.Mono)
 		if !p.timedOut() || p.supported() || until > p.now.Mono {
 			t.Errorf("%s for good: timed out %t, supported %t, and promised %v more", name, p.timedOut(), p.supported(), until.Sub(p.now.Mono))
 		}
@@ -136,7 +136,7 @@ func TestABusyHolderIsSoonTimedOutAndUnsupported(t *testing.T) {
 		t.Error("it is timed out early")
 	}
 	p.run(2 * health.FastInterval)
-	until, _ := p.voter.link.Ask(support.Question{About: support.Subject{Node: 1, Process: 1}}, p.now.Mono)
+	until, _, _ := p.voter.link.Ask(support.Question{About: support.Subject{Node: 1, Process: 1}}, p.now.Mono)
 	if !p.timedOut() || p.supported() || until > p.now.Mono {
 		t.Errorf("timed out %t, supported %t, and promised %v more", p.timedOut(), p.supported(), until.Sub(p.now.Mono))
 	}
@@ -239,7 +239,7 @@ func TestAPausedNodeTakesOtherPeersWordThatOneHasTimedOut(t *testing.T) {
 func TestHeartbeatsEndWithALongPromiseOnceRequestsDo(t *testing.T) {
 	p := newPair(t)
 	p.run(linger - time.Second + 2*health.QuickInterval)
-	if until, _ := p.voter.link.Ask(support.Question{About: support.Subject{Node: 1, Process: 1}}, p.now.Mono); until.Sub(p.now.Mono) < health.Silence {
+	if until, _, _ := p.voter.link.Ask(support.Question{About: support.Subject{Node: 1, Process: 1}}, p.now.Mono); until.Sub(p.now.Mono) < health.Silence {
 		t.Errorf("the last promises end in %v, before frames can take over", until.Sub(p.now.Mono))
 	}
 	p.run(askedFor + endingFor + health.Tick)
@@ -292,7 +292,7 @@ func TestAStarvedVoterHoldsNoTakeoverUp(t *testing.T) {
 	if reported, _ := p.voter.link.report(p.now.Mono); !timedOut || !reported {
 		t.Errorf("once others have timed it out, the voter has: %t, and says so: %t", timedOut, reported)
 	}
-	if until, _ := p.voter.link.Ask(support.Question{About: support.Subject{Node: 1, Process: 1}}, p.now.Mono); until > p.now.Mono {
+	if until, _, _ := p.voter.link.Ask(support.Question{About: support.Subject{Node: 1, Process: 1}}, p.now.Mono); until > p.now.Mono {
 		t.Errorf("its promises run for %v more", until.Sub(p.now.Mono))
 	}
 }

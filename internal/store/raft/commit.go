@@ -47,6 +47,9 @@ func (n *Node) count(m *member, index uint64) {
 // commitAgreed is the only place where a leader's commit index rises. A majority does not commit an entry of an
 // earlier term: a replica that lacks it could still be elected, with a later term at the end of its log.
 func (n *Node) commitAgreed() {
+	if n.fenced {
+		return
+	}
 	before := n.hard.Commit
 	for i := range n.members {
 		index := n.members[i].match
@@ -56,6 +59,20 @@ func (n *Node) commitAgreed() {
 	}
 	if before < n.announced && n.announced <= n.hard.Commit {
 		n.oweNotices()
+	}
+}
+
+// Fence keeps a leader from committing anything until LiftFence, or the end of its term. It goes on replicating.
+func (n *Node) Fence() { n.fenced = n.role == Leader }
+
+// Fenced reports whether the fence is up.
+func (n *Node) Fenced() bool { return n.fenced }
+
+// LiftFence commits what has been acknowledged meanwhile.
+func (n *Node) LiftFence() {
+	if n.fenced {
+		n.fenced = false
+		n.commitAgreed()
 	}
 }
 

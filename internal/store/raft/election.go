@@ -11,6 +11,8 @@ type ballot struct {
 	// weight is that of its grant, or Absent.
 	weight  proof.Weight
 	refused bool
+	// shares is the end of its log, if its vote has shown that to be an entry of this log too.
+	shares uint64
 }
 
 // Campaign starts an election with a pre-vote, in place of any that is under way.
@@ -91,6 +93,7 @@ func (n *Node) answerCandidate(m *Message) {
 		answer.Term, answer.Reject = n.hard.Term, true
 	} else if m.Kind == Vote {
 		n.hard.Vote = m.From
+		answer.Index, answer.LogTerm = n.last.Index, n.last.Term // Release 0.4 leaves these out, and ignores them.
 	}
 	n.reply(m, answer)
 }
@@ -104,6 +107,9 @@ func (n *Node) countVote(voter *member, m *Message, claim proof.Claim) {
 		return
 	case !m.Reject:
 		voter.weight = n.host.Weigh(voter.id, claim)
+		if m.LogTerm != 0 && n.Position(m.Index).Term == m.LogTerm {
+			voter.shares = m.Index
+		}
 	case voter.weight == proof.Absent:
 		voter.refused = true
 	}
@@ -113,6 +119,19 @@ func (n *Node) countVote(voter *member, m *Message, claim proof.Claim) {
 	case won:
 		n.lead()
 	case !n.majority(func(voter *member) bool { return !voter.refused }):
+		n.follow(n.hard.Term, 0)
+	}
+}
+
+// VotedAgainst reports whether a voter has refused the replica's latest campaign.
+func (n *Node) VotedAgainst(voter ranges.ReplicaID) bool {
+	m := n.member(voter)
+	return m != nil && m.refused
+}
+
+// Concede makes a candidate a follower in the same term.
+func (n *Node) Concede() {
+	if n.role == Candidate {
 		n.follow(n.hard.Term, 0)
 	}
 }

@@ -25,6 +25,8 @@ type leadership struct {
 	priority Priority
 	// holdsAcks means that some member may have acknowledged more than has been counted.
 	holdsAcks bool
+	// fenced means that nothing commits for now, whoever has acknowledged it.
+	fenced bool
 }
 
 // lead begins a term with an empty entry, since the entries of earlier terms commit only along with one of this term.
@@ -32,7 +34,12 @@ func (n *Node) lead() {
 	n.role, n.leader = Leader, n.self
 	n.leadership = leadership{first: n.last.Index + 1, lastChange: n.last.Index}
 	for i := range n.members {
-		n.members[i].progress = progress{next: n.first, mode: opening}
+		m := &n.members[i]
+		m.progress = progress{next: n.first, mode: opening}
+		// A voter that is behind would refuse that guess, which costs a round trip. A majority may well need it.
+		if m.shares != 0 && m.shares < n.last.Index {
+			m.progress = progress{match: m.shares, next: m.shares + 1, mode: streaming, priority: Urgent}
+		}
 	}
 	n.propose(raftlog.Entry{}, Urgent)
 	if n.desc.Joint() {

@@ -1,16 +1,10 @@
 package raft
 
 import (
-	"encoding/json"
-	"flag"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"strings"
 	"testing"
-)
 
-var plant = flag.Bool("plant", false, "build each planted bug, and check that the tests catch it")
+	"tallybrook.example/leasekeeper/internal/testkit/planted"
+)
 
 // plantedBugs breaks each rule in turn. This package's tests must catch all that could cost a right answer.
 // The tests of package consensus may be the ones to catch a bug that only costs time.
@@ -90,31 +84,11 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()
-			source, err := os.ReadFile(bug.file)
-			must(err)
-			if n := strings.Count(string(source), bug.sound); n != 1 {
-				t.Fatalf("%s has %q %d times", bug.file, bug.sound, n)
-			}
-			if !*plant {
-				return
-			}
-			file, err := filepath.Abs(bug.file)
-			must(err)
-			broken, overlay := filepath.Join(t.TempDir(), bug.file), filepath.Join(t.TempDir(), "overlay.json")
-			replace, err := json.Marshal(map[string]map[string]string{"Replace": {file: broken}})
-			must(err)
-			must(os.WriteFile(broken, []byte(strings.Replace(string(source), bug.sound, bug.broken, 1)), 0o600))
-			must(os.WriteFile(overlay, replace, 0o600))
-			args := []string{"test", "-overlay", overlay, "-vet=off", "-failfast", "-parallel=1"}
+			args := []string{".", "-skip=Planted"}
 			if bug.costsTime {
-				args = append(args, "../consensus")
-			} else {
-				args = append(args, ".", "-skip=Planted")
+				args = []string{"../consensus"}
 			}
-			out, _ := exec.CommandContext(t.Context(), "go", args...).CombinedOutput()
-			if !strings.Contains(string(out), "--- FAIL") {
-				t.Errorf("it was not caught:\n%s", out)
-			}
+			planted.Bug{File: bug.file, Sound: bug.sound, Broken: bug.broken}.Check(t, args...)
 		})
 	}
 }

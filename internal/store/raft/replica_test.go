@@ -356,6 +356,9 @@ func (p *process) compare(ours view) {
 	}
 	replies := func(held []Message) (all []reply) {
 		for _, m := range held {
+			if m.Kind == VoteReply && m.LogTerm != 0 && (replica.Position{Index: m.Index, Term: m.LogTerm}) == ours.last {
+				m.Index, m.LogTerm = 0, 0 // The library's votes do not say where the log ends.
+			}
 			all = append(all, reply{m.Kind, m.To, m.Reject, m.Term, m.Index, m.LogTerm, m.Hint})
 		}
 		slices.SortFunc(all, func(a, b reply) int { return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.To, b.To)) })

@@ -114,7 +114,8 @@ func (r *Election) Campaigns() int { return r.campaigns }
 // StandAside keeps the replica from campaigning for so long.
 func (r *Election) StandAside(length time.Duration) { r.backoffUntil = r.set.Loop.Now.Mono.Add(length) }
 
-func (r *Election) campaign(rank int) {
+// campaign starts with a pre-vote, unless the replica is to stand at once.
+func (r *Election) campaign(atOnce bool) {
 	s := r.set
 	attempts := r.campaigns
 	if r.State.Desc.System() {
@@ -129,8 +130,7 @@ func (r *Election) campaign(rank int) {
 	r.takeover.standsIn = r.Group.Standing().Term + 1
 	r.proving.considerOverride()
 	r.Cursor.ApplyDeferred() // A winner takes no write until the engine has these, and the votes take a round trip anyway.
-	// Only the best-placed follower does so, or two that timed out together would split the vote.
-	if rank == 0 && r.campaigns == 1 && r.leaderSuspected() {
+	if atOnce {
 		r.Group.Stand()
 	} else {
 		r.Group.Campaign()
@@ -140,7 +140,7 @@ func (r *Election) campaign(rank int) {
 		r.fetching.fetch()
 	}
 	if !r.State.Desc.System() {
-		s.elections.left--
+		s.elections.left = max(s.elections.left-1, 0) // One that stands again has not waited for the allowance.
 	}
 	s.Loop.Counters.Campaigns++
 }

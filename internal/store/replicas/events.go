@@ -95,7 +95,7 @@ func (s *Set) ClaimChanged(node ranges.NodeID, succeeded bool) {
 // Settled implements peer.Replicas.
 func (s *Set) Settled(q support.Question) {
 	if r := s.byID[q.Range]; r != nil {
-		r.takeover.answer(q, s.Loop.Now.Mono)
+		r.takeover.answer(q, s.Loop.Now.Mono, support.Date{})
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
 // Replicas give an election or a move the time that it could need. These are the signs that one has failed before that.
@@ -29,4 +30,18 @@ func (r *Election) forgetCandidate(node ranges.NodeID) {
 // indispensable reports whether no other replica can be elected without this one's vote, as after a region's loss.
 func (r *Election) indispensable() bool {
 	return !r.State.Desc.Majority(func(member ranges.Replica) bool { return member.ID != r.Self && r.set.Peers.Hears(member) })
+}
+
+// outvoted reports whether the replica's first campaign cannot win, and the given voter is among those that have refused it.
+func (r *Election) outvoted(by ranges.ReplicaID) bool {
+	return r.campaigns == 1 && r.Group.Standing() == consensus.Standing{Term: r.takeover.standsIn} && r.Group.VotedAgainst(by) &&
+		!r.State.Desc.Majority(func(member ranges.Replica) bool { return !r.Group.VotedAgainst(member.ID) && r.set.Peers.Hears(member) })
+}
+
+// standAgain follows the arrival of the entries for want of which the replica was outvoted. The voters have
+// left the last leader's term already, so a pre-vote would protect nobody.
+func (r *Election) standAgain() {
+	if !r.Closed && r.campaigns == 1 && r.Group.Standing() == (consensus.Standing{Term: r.takeover.standsIn}) {
+		r.campaign(true)
+	}
 }

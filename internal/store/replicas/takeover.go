@@ -104,7 +104,7 @@ func (r *Takeover) receiveTakeover(m *consensus.Message) {
 	switch q := (support.Question{Range: m.Range, Term: m.Term, About: m.About}); {
 	case m.Kind == consensus.Answer:
 		q.Asker = r.Self
-		r.hearAnswer(q, m.From, r.set.Loop.Now.Mono.Add(m.Wait))
+		r.hearAnswer(q, m.From, r.dueOf(m))
 	case m.Kind == consensus.Doubt && r.leadership == nil && m.Term <= r.Group.Standing().Term:
 		// The sender is out of reach of whoever deposed this replica, and would back nobody until the lease had lapsed.
 		resigned := m.Notice(consensus.Resign)
@@ -126,29 +126,49 @@ func (r *Takeover) TakeQuestion(q support.Question) {
 		return // A holder counts itself, so it answers only by leaving its term.
 	}
 	// An earlier process of ours may have promised anything to anyone just before we started.
-	due := s.Peers.Self.StartedAt.Add(support.MaxLength)
+	forgottenUntil := s.Peers.Self.StartedAt.Add(support.MaxLength)
+	due, date := forgottenUntil, support.Date{}
 	if l := s.Peers.Link(q.About.Node); l != nil {
-		until, named := l.Heartbeats.Ask(q, s.Loop.Now.Mono)
+		until, dated, named := l.Heartbeats.Ask(q, s.Loop.Now.Mono)
 		due, l.Out.Prompt = max(due, until), l.Out.Prompt || named
+		if s.Loop.Now.Mono >= forgottenUntil {
+			date = dated
+		}
 	}
-	r.answer(q, due)
+	r.answer(q, due, date)
 }
 
-// answer tells the asker that from the time due, q's subject counts none of this node's
-// promises. The asker times the wait from when the answer arrives, which is never too soon.
-func (r *Takeover) answer(q support.Question, due clock.Mono) {
+// answer tells the asker that from the time due, q's subject counts none of this node's promises.
+func (r *Takeover) answer(q support.Question, due clock.Mono, date support.Date) {
 	if q.Asker == r.Self {
 		r.hearAnswer(q, r.Self, due)
 		return
 	}
-	r.Send(&consensus.Message{
+	m := consensus.Message{
 		Range: q.Range, Kind: consensus.Answer, From: r.Self, To: q.Asker, Term: q.Term, Priority: consensus.Urgent,
 		About: q.About, Wait: max(due.Sub(r.set.Loop.Now.Mono), 0),
-	})
+	}
+	if m.Wait > 0 {
+		m.SetDate(date)
+	}
+	r.Send(&m)
+}
+
+// dueOf returns when an answer comes due. To time its wait from its arrival is never too soon, but adds the voter's round trip.
+func (r *Takeover) dueOf(answer *consensus.Message) clock.Mono {
+	due, date := r.set.Loop.Now.Mono.Add(answer.Wait), answer.Date()
+	l := r.set.Peers.Link(answer.About.Node)
+	if l == nil || date == (support.Date{}) {
+		return due
+	}
+	if l.Latest.Process == answer.About.Process {
+		due = min(due, date.Due(l.Latest.Sent.Mono, l.LatestAt))
+	}
+	return min(due, l.Heartbeats.Due(answer.About.Process, date))
 }
 
 func (r *Takeover) hearAnswer(q support.Question, voter ranges.ReplicaID, due clock.Mono) {
-	if r.Inquiry.Hear(q, voter, due) && r.leadership != nil && r.leadership.Phase <= keeper.Vacant {
+	if r.Inquiry.Hear(q, voter, due) && r.leadership != nil && (r.leadership.Phase <= keeper.Vacant || r.Group.Fenced()) {
 		r.Poke()
 	}
 }
