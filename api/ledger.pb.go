@@ -554,6 +554,10 @@ type BatchCall struct {
 	//	*BatchCall_Hold
 	//	*BatchCall_Capture
 	//	*BatchCall_Void
+	//	*BatchCall_Payment
+	//	*BatchCall_Reverse
+	//	*BatchCall_AdjustHold
+	//	*BatchCall_ListHolds
 	Call          isBatchCall_Call `protobuf_oneof:"call"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -684,6 +688,42 @@ func (x *BatchCall) GetVoid() *VoidRequest {
 	return nil
 }
 
+func (x *BatchCall) GetPayment() *GetTransferRequest {
+	if x != nil {
+		if x, ok := x.Call.(*BatchCall_Payment); ok {
+			return x.Payment
+		}
+	}
+	return nil
+}
+
+func (x *BatchCall) GetReverse() *ReverseRequest {
+	if x != nil {
+		if x, ok := x.Call.(*BatchCall_Reverse); ok {
+			return x.Reverse
+		}
+	}
+	return nil
+}
+
+func (x *BatchCall) GetAdjustHold() *AdjustHoldRequest {
+	if x != nil {
+		if x, ok := x.Call.(*BatchCall_AdjustHold); ok {
+			return x.AdjustHold
+		}
+	}
+	return nil
+}
+
+func (x *BatchCall) GetListHolds() *ListHoldsRequest {
+	if x != nil {
+		if x, ok := x.Call.(*BatchCall_ListHolds); ok {
+			return x.ListHolds
+		}
+	}
+	return nil
+}
+
 type isBatchCall_Call interface {
 	isBatchCall_Call()
 }
@@ -724,6 +764,23 @@ type BatchCall_Void struct {
 	Void *VoidRequest `protobuf:"bytes,10,opt,name=void,proto3,oneof"`
 }
 
+type BatchCall_Payment struct {
+	// This is GetTransfer, whose name would clash with the getter of transfer in generated code.
+	Payment *GetTransferRequest `protobuf:"bytes,11,opt,name=payment,proto3,oneof"`
+}
+
+type BatchCall_Reverse struct {
+	Reverse *ReverseRequest `protobuf:"bytes,12,opt,name=reverse,proto3,oneof"`
+}
+
+type BatchCall_AdjustHold struct {
+	AdjustHold *AdjustHoldRequest `protobuf:"bytes,13,opt,name=adjust_hold,json=adjustHold,proto3,oneof"`
+}
+
+type BatchCall_ListHolds struct {
+	ListHolds *ListHoldsRequest `protobuf:"bytes,14,opt,name=list_holds,json=listHolds,proto3,oneof"`
+}
+
 func (*BatchCall_Post) isBatchCall_Call() {}
 
 func (*BatchCall_Transfer) isBatchCall_Call() {}
@@ -741,6 +798,14 @@ func (*BatchCall_Hold) isBatchCall_Call() {}
 func (*BatchCall_Capture) isBatchCall_Call() {}
 
 func (*BatchCall_Void) isBatchCall_Call() {}
+
+func (*BatchCall_Payment) isBatchCall_Call() {}
+
+func (*BatchCall_Reverse) isBatchCall_Call() {}
+
+func (*BatchCall_AdjustHold) isBatchCall_Call() {}
+
+func (*BatchCall_ListHolds) isBatchCall_Call() {}
 
 type LedgerAnswers struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -802,6 +867,10 @@ type BatchAnswer struct {
 	//	*BatchAnswer_Hold
 	//	*BatchAnswer_Capture
 	//	*BatchAnswer_Void
+	//	*BatchAnswer_Payment
+	//	*BatchAnswer_Reverse
+	//	*BatchAnswer_AdjustHold
+	//	*BatchAnswer_ListHolds
 	//	*BatchAnswer_Error
 	Answer        isBatchAnswer_Answer `protobuf_oneof:"answer"`
 	unknownFields protoimpl.UnknownFields
@@ -933,6 +1002,42 @@ func (x *BatchAnswer) GetVoid() *VoidResponse {
 	return nil
 }
 
+func (x *BatchAnswer) GetPayment() *Payment {
+	if x != nil {
+		if x, ok := x.Answer.(*BatchAnswer_Payment); ok {
+			return x.Payment
+		}
+	}
+	return nil
+}
+
+func (x *BatchAnswer) GetReverse() *ReverseResponse {
+	if x != nil {
+		if x, ok := x.Answer.(*BatchAnswer_Reverse); ok {
+			return x.Reverse
+		}
+	}
+	return nil
+}
+
+func (x *BatchAnswer) GetAdjustHold() *LedgerHoldResponse {
+	if x != nil {
+		if x, ok := x.Answer.(*BatchAnswer_AdjustHold); ok {
+			return x.AdjustHold
+		}
+	}
+	return nil
+}
+
+func (x *BatchAnswer) GetListHolds() *ListHoldsResponse {
+	if x != nil {
+		if x, ok := x.Answer.(*BatchAnswer_ListHolds); ok {
+			return x.ListHolds
+		}
+	}
+	return nil
+}
+
 func (x *BatchAnswer) GetError() *CallError {
 	if x != nil {
 		if x, ok := x.Answer.(*BatchAnswer_Error); ok {
@@ -982,6 +1087,22 @@ type BatchAnswer_Void struct {
 	Void *VoidResponse `protobuf:"bytes,10,opt,name=void,proto3,oneof"`
 }
 
+type BatchAnswer_Payment struct {
+	Payment *Payment `protobuf:"bytes,11,opt,name=payment,proto3,oneof"`
+}
+
+type BatchAnswer_Reverse struct {
+	Reverse *ReverseResponse `protobuf:"bytes,12,opt,name=reverse,proto3,oneof"`
+}
+
+type BatchAnswer_AdjustHold struct {
+	AdjustHold *LedgerHoldResponse `protobuf:"bytes,13,opt,name=adjust_hold,json=adjustHold,proto3,oneof"`
+}
+
+type BatchAnswer_ListHolds struct {
+	ListHolds *ListHoldsResponse `protobuf:"bytes,14,opt,name=list_holds,json=listHolds,proto3,oneof"`
+}
+
 type BatchAnswer_Error struct {
 	Error *CallError `protobuf:"bytes,15,opt,name=error,proto3,oneof"`
 }
@@ -1003,6 +1124,14 @@ func (*BatchAnswer_Hold) isBatchAnswer_Answer() {}
 func (*BatchAnswer_Capture) isBatchAnswer_Answer() {}
 
 func (*BatchAnswer_Void) isBatchAnswer_Answer() {}
+
+func (*BatchAnswer_Payment) isBatchAnswer_Answer() {}
+
+func (*BatchAnswer_Reverse) isBatchAnswer_Answer() {}
+
+func (*BatchAnswer_AdjustHold) isBatchAnswer_Answer() {}
+
+func (*BatchAnswer_ListHolds) isBatchAnswer_Answer() {}
 
 func (*BatchAnswer_Error) isBatchAnswer_Answer() {}
 
@@ -1524,6 +1653,8 @@ type LedgerEntry struct {
 	Capture bool `protobuf:"varint,10,opt,name=capture,proto3" json:"capture,omitempty"`
 	// The same in every leg of one transfer. It is empty in an entry from before the upgrade to release 0.5 was final.
 	EffectiveDate string `protobuf:"bytes,20,opt,name=effective_date,json=effectiveDate,proto3" json:"effective_date,omitempty"`
+	// The transfer has data, which has stayed in the region of its first leg. GetTransfer returns it.
+	DataElsewhere bool `protobuf:"varint,30,opt,name=data_elsewhere,json=dataElsewhere,proto3" json:"data_elsewhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1635,6 +1766,13 @@ func (x *LedgerEntry) GetEffectiveDate() string {
 	return ""
 }
 
+func (x *LedgerEntry) GetDataElsewhere() bool {
+	if x != nil {
+		return x.DataElsewhere
+	}
+	return false
+}
+
 type LedgerTransferRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ID of each leg's entry, so no post or other transfer of those accounts may have it.
@@ -1642,10 +1780,14 @@ type LedgerTransferRequest struct {
 	// 2 to 100 different accounts, whose amounts add up to zero in each currency. The first
 	// account's leaseholder does the most work, so put a busy one, such as a fee account, last.
 	Legs []*Leg `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
-	// Stored with every leg. With the accounts and amounts, this is what a repeat must match.
+	// Stored with the legs in the first leg's region. A repeat must match this, the accounts and amounts, refs and metadata.
 	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// As in Posting. All the legs have the same, even by default.
 	EffectiveDate string `protobuf:"bytes,20,opt,name=effective_date,json=effectiveDate,proto3" json:"effective_date,omitempty"`
+	// Up to four, of 1 to 128 bytes. No two transfers in the cluster have the same one.
+	Refs []string `protobuf:"bytes,30,rep,name=refs,proto3" json:"refs,omitempty"`
+	// Up to 64 keys, with 4 KiB in all. Only the first leg stores it.
+	Metadata      map[string]string `protobuf:"bytes,31,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1706,6 +1848,20 @@ func (x *LedgerTransferRequest) GetEffectiveDate() string {
 		return x.EffectiveDate
 	}
 	return ""
+}
+
+func (x *LedgerTransferRequest) GetRefs() []string {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
+func (x *LedgerTransferRequest) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
 }
 
 type Leg struct {
@@ -1815,6 +1971,433 @@ func (x *LedgerTransferResponse) GetReceipts() []*Receipt {
 	return nil
 }
 
+// GetTransferRequest has either the account and the ID of a leg, or a reference.
+type GetTransferRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Merchant      *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Ref           string                 `protobuf:"bytes,3,opt,name=ref,proto3" json:"ref,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetTransferRequest) Reset() {
+	*x = GetTransferRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetTransferRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetTransferRequest) ProtoMessage() {}
+
+func (x *GetTransferRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetTransferRequest.ProtoReflect.Descriptor instead.
+func (*GetTransferRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *GetTransferRequest) GetMerchant() *Merchant {
+	if x != nil {
+		return x.Merchant
+	}
+	return nil
+}
+
+func (x *GetTransferRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *GetTransferRequest) GetRef() string {
+	if x != nil {
+		return x.Ref
+	}
+	return ""
+}
+
+// Payment is a transfer that has been posted. Its first fields are as in LedgerTransferRequest, with no floors.
+type Payment struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Legs          []*Leg                 `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
+	Data          []byte                 `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	Refs          []string               `protobuf:"bytes,4,rep,name=refs,proto3" json:"refs,omitempty"`
+	Metadata      map[string]string      `protobuf:"bytes,5,rep,name=metadata,proto3" json:"metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	EffectiveDate string                 `protobuf:"bytes,6,opt,name=effective_date,json=effectiveDate,proto3" json:"effective_date,omitempty"`
+	// As in the first leg's LedgerEntry.
+	Transfer  string `protobuf:"bytes,7,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	UnixMilli int64  `protobuf:"varint,8,opt,name=unix_milli,json=unixMilli,proto3" json:"unix_milli,omitempty"`
+	// For a capture.
+	Hold     *PaymentLink `protobuf:"bytes,9,opt,name=hold,proto3" json:"hold,omitempty"`
+	KeepOpen bool         `protobuf:"varint,10,opt,name=keep_open,json=keepOpen,proto3" json:"keep_open,omitempty"`
+	// For a reversal: its original.
+	Reverses *PaymentLink `protobuf:"bytes,11,opt,name=reverses,proto3" json:"reverses,omitempty"`
+	// Those of this payment so far, oldest first.
+	Reversals     []*Reversal `protobuf:"bytes,12,rep,name=reversals,proto3" json:"reversals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Payment) Reset() {
+	*x = Payment{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Payment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Payment) ProtoMessage() {}
+
+func (x *Payment) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Payment.ProtoReflect.Descriptor instead.
+func (*Payment) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Payment) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Payment) GetLegs() []*Leg {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
+func (x *Payment) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+func (x *Payment) GetRefs() []string {
+	if x != nil {
+		return x.Refs
+	}
+	return nil
+}
+
+func (x *Payment) GetMetadata() map[string]string {
+	if x != nil {
+		return x.Metadata
+	}
+	return nil
+}
+
+func (x *Payment) GetEffectiveDate() string {
+	if x != nil {
+		return x.EffectiveDate
+	}
+	return ""
+}
+
+func (x *Payment) GetTransfer() string {
+	if x != nil {
+		return x.Transfer
+	}
+	return ""
+}
+
+func (x *Payment) GetUnixMilli() int64 {
+	if x != nil {
+		return x.UnixMilli
+	}
+	return 0
+}
+
+func (x *Payment) GetHold() *PaymentLink {
+	if x != nil {
+		return x.Hold
+	}
+	return nil
+}
+
+func (x *Payment) GetKeepOpen() bool {
+	if x != nil {
+		return x.KeepOpen
+	}
+	return false
+}
+
+func (x *Payment) GetReverses() *PaymentLink {
+	if x != nil {
+		return x.Reverses
+	}
+	return nil
+}
+
+func (x *Payment) GetReversals() []*Reversal {
+	if x != nil {
+		return x.Reversals
+	}
+	return nil
+}
+
+// PaymentLink names a transfer or a hold.
+type PaymentLink struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Merchant      *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PaymentLink) Reset() {
+	*x = PaymentLink{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PaymentLink) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PaymentLink) ProtoMessage() {}
+
+func (x *PaymentLink) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PaymentLink.ProtoReflect.Descriptor instead.
+func (*PaymentLink) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *PaymentLink) GetMerchant() *Merchant {
+	if x != nil {
+		return x.Merchant
+	}
+	return nil
+}
+
+func (x *PaymentLink) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type Reversal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The account of its first leg.
+	Merchant      *Merchant `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
+	Id            string    `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Legs          []*Leg    `protobuf:"bytes,3,rep,name=legs,proto3" json:"legs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reversal) Reset() {
+	*x = Reversal{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reversal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reversal) ProtoMessage() {}
+
+func (x *Reversal) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reversal.ProtoReflect.Descriptor instead.
+func (*Reversal) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Reversal) GetMerchant() *Merchant {
+	if x != nil {
+		return x.Merchant
+	}
+	return nil
+}
+
+func (x *Reversal) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Reversal) GetLegs() []*Leg {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
+type ReverseRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The account and the ID of any leg of the original.
+	Merchant *Merchant `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
+	Of       string    `protobuf:"bytes,2,opt,name=of,proto3" json:"of,omitempty"`
+	// Each leg is in an account of the original, with the opposite sign. With no legs, it takes back the whole original.
+	Transfer      *LedgerTransferRequest `protobuf:"bytes,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReverseRequest) Reset() {
+	*x = ReverseRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReverseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReverseRequest) ProtoMessage() {}
+
+func (x *ReverseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReverseRequest.ProtoReflect.Descriptor instead.
+func (*ReverseRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ReverseRequest) GetMerchant() *Merchant {
+	if x != nil {
+		return x.Merchant
+	}
+	return nil
+}
+
+func (x *ReverseRequest) GetOf() string {
+	if x != nil {
+		return x.Of
+	}
+	return ""
+}
+
+func (x *ReverseRequest) GetTransfer() *LedgerTransferRequest {
+	if x != nil {
+		return x.Transfer
+	}
+	return nil
+}
+
+type ReverseResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each leg, in their order.
+	Receipts      []*Receipt `protobuf:"bytes,1,rep,name=receipts,proto3" json:"receipts,omitempty"`
+	Legs          []*Leg     `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReverseResponse) Reset() {
+	*x = ReverseResponse{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReverseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReverseResponse) ProtoMessage() {}
+
+func (x *ReverseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReverseResponse.ProtoReflect.Descriptor instead.
+func (*ReverseResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ReverseResponse) GetReceipts() []*Receipt {
+	if x != nil {
+		return x.Receipts
+	}
+	return nil
+}
+
+func (x *ReverseResponse) GetLegs() []*Leg {
+	if x != nil {
+		return x.Legs
+	}
+	return nil
+}
+
 type OpenAccountRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
@@ -1828,7 +2411,7 @@ type OpenAccountRequest struct {
 
 func (x *OpenAccountRequest) Reset() {
 	*x = OpenAccountRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +2423,7 @@ func (x *OpenAccountRequest) String() string {
 func (*OpenAccountRequest) ProtoMessage() {}
 
 func (x *OpenAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[23]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +2436,7 @@ func (x *OpenAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenAccountRequest.ProtoReflect.Descriptor instead.
 func (*OpenAccountRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *OpenAccountRequest) GetMerchant() *Merchant {
@@ -1887,7 +2470,7 @@ type LowerFloorRequest struct {
 
 func (x *LowerFloorRequest) Reset() {
 	*x = LowerFloorRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[24]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1899,7 +2482,7 @@ func (x *LowerFloorRequest) String() string {
 func (*LowerFloorRequest) ProtoMessage() {}
 
 func (x *LowerFloorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[24]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1912,7 +2495,7 @@ func (x *LowerFloorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LowerFloorRequest.ProtoReflect.Descriptor instead.
 func (*LowerFloorRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LowerFloorRequest) GetMerchant() *Merchant {
@@ -1938,7 +2521,7 @@ type AccountRequest struct {
 
 func (x *AccountRequest) Reset() {
 	*x = AccountRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[25]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1950,7 +2533,7 @@ func (x *AccountRequest) String() string {
 func (*AccountRequest) ProtoMessage() {}
 
 func (x *AccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[25]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1963,7 +2546,7 @@ func (x *AccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AccountRequest.ProtoReflect.Descriptor instead.
 func (*AccountRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *AccountRequest) GetMerchant() *Merchant {
@@ -1993,7 +2576,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2005,7 +2588,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[26]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2018,7 +2601,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Account) GetCurrency() string {
@@ -2094,7 +2677,7 @@ type LedgerHoldRequest struct {
 
 func (x *LedgerHoldRequest) Reset() {
 	*x = LedgerHoldRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2689,7 @@ func (x *LedgerHoldRequest) String() string {
 func (*LedgerHoldRequest) ProtoMessage() {}
 
 func (x *LedgerHoldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[27]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2702,7 @@ func (x *LedgerHoldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerHoldRequest.ProtoReflect.Descriptor instead.
 func (*LedgerHoldRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *LedgerHoldRequest) GetMerchant() *Merchant {
@@ -2163,15 +2746,17 @@ type LedgerHoldResponse struct {
 	State string `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
 	// Set while the hold is open.
 	ExpiresUnixMilli int64 `protobuf:"varint,2,opt,name=expires_unix_milli,json=expiresUnixMilli,proto3" json:"expires_unix_milli,omitempty"`
-	// Another call placed the hold, perhaps a copy of this one at another node.
-	Repeat        bool `protobuf:"varint,3,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	// Another call placed or changed the hold, perhaps a copy of this one at another node.
+	Repeat bool `protobuf:"varint,3,opt,name=repeat,proto3" json:"repeat,omitempty"`
+	// What the hold still reserves.
+	Held          int64 `protobuf:"varint,30,opt,name=held,proto3" json:"held,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerHoldResponse) Reset() {
 	*x = LedgerHoldResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2183,7 +2768,7 @@ func (x *LedgerHoldResponse) String() string {
 func (*LedgerHoldResponse) ProtoMessage() {}
 
 func (x *LedgerHoldResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2196,7 +2781,7 @@ func (x *LedgerHoldResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerHoldResponse.ProtoReflect.Descriptor instead.
 func (*LedgerHoldResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LedgerHoldResponse) GetState() string {
@@ -2220,20 +2805,294 @@ func (x *LedgerHoldResponse) GetRepeat() bool {
 	return false
 }
 
+func (x *LedgerHoldResponse) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+type AdjustHoldRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
+	// The hold's ID. With the amount, it is all that a repeat must match.
+	Hold string `protobuf:"bytes,2,opt,name=hold,proto3" json:"hold,omitempty"`
+	// 1 to 128 bytes, unique among the merchant's adjustments.
+	Id string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// Unless it is 0: what the hold is to reserve from now on. Earlier captures do not count towards it.
+	Amount int64 `protobuf:"varint,4,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Unless it is 0: how long the hold is to last from now, up to 366 days.
+	ForMillis int64 `protobuf:"varint,5,opt,name=for_millis,json=forMillis,proto3" json:"for_millis,omitempty"`
+	// The least that a raise may leave available.
+	Floor         *int64 `protobuf:"varint,6,opt,name=floor,proto3,oneof" json:"floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AdjustHoldRequest) Reset() {
+	*x = AdjustHoldRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdjustHoldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdjustHoldRequest) ProtoMessage() {}
+
+func (x *AdjustHoldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdjustHoldRequest.ProtoReflect.Descriptor instead.
+func (*AdjustHoldRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *AdjustHoldRequest) GetMerchant() *Merchant {
+	if x != nil {
+		return x.Merchant
+	}
+	return nil
+}
+
+func (x *AdjustHoldRequest) GetHold() string {
+	if x != nil {
+		return x.Hold
+	}
+	return ""
+}
+
+func (x *AdjustHoldRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *AdjustHoldRequest) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *AdjustHoldRequest) GetForMillis() int64 {
+	if x != nil {
+		return x.ForMillis
+	}
+	return 0
+}
+
+func (x *AdjustHoldRequest) GetFloor() int64 {
+	if x != nil && x.Floor != nil {
+		return *x.Floor
+	}
+	return 0
+}
+
+type ListHoldsRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
+	// The next of the page before.
+	After []byte `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	// 1 to 1,000.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHoldsRequest) Reset() {
+	*x = ListHoldsRequest{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHoldsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHoldsRequest) ProtoMessage() {}
+
+func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
+func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ListHoldsRequest) GetMerchant() *Merchant {
+	if x != nil {
+		return x.Merchant
+	}
+	return nil
+}
+
+func (x *ListHoldsRequest) GetAfter() []byte {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *ListHoldsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListHoldsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Holds []*OpenHold            `protobuf:"bytes,1,rep,name=holds,proto3" json:"holds,omitempty"`
+	// Empty after the last page.
+	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListHoldsResponse) Reset() {
+	*x = ListHoldsResponse{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[37]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListHoldsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListHoldsResponse) ProtoMessage() {}
+
+func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[37]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
+func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{37}
+}
+
+func (x *ListHoldsResponse) GetHolds() []*OpenHold {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+func (x *ListHoldsResponse) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+type OpenHold struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// What it still reserves.
+	Amount           int64 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	ExpiresUnixMilli int64 `protobuf:"varint,3,opt,name=expires_unix_milli,json=expiresUnixMilli,proto3" json:"expires_unix_milli,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *OpenHold) Reset() {
+	*x = OpenHold{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OpenHold) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OpenHold) ProtoMessage() {}
+
+func (x *OpenHold) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OpenHold.ProtoReflect.Descriptor instead.
+func (*OpenHold) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *OpenHold) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *OpenHold) GetAmount() int64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *OpenHold) GetExpiresUnixMilli() int64 {
+	if x != nil {
+		return x.ExpiresUnixMilli
+	}
+	return 0
+}
+
 type CaptureRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
 	// The hold's ID.
 	Hold string `protobuf:"bytes,2,opt,name=hold,proto3" json:"hold,omitempty"`
 	// It has a leg with a negative amount for the merchant.
-	Transfer      *LedgerTransferRequest `protobuf:"bytes,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	Transfer *LedgerTransferRequest `protobuf:"bytes,3,opt,name=transfer,proto3" json:"transfer,omitempty"`
+	// Leave the rest held, for further captures. A repeat must match this.
+	KeepOpen      bool `protobuf:"varint,30,opt,name=keep_open,json=keepOpen,proto3" json:"keep_open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CaptureRequest) Reset() {
 	*x = CaptureRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[29]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +3104,7 @@ func (x *CaptureRequest) String() string {
 func (*CaptureRequest) ProtoMessage() {}
 
 func (x *CaptureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[29]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +3117,7 @@ func (x *CaptureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureRequest.ProtoReflect.Descriptor instead.
 func (*CaptureRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CaptureRequest) GetMerchant() *Merchant {
@@ -2282,6 +3141,13 @@ func (x *CaptureRequest) GetTransfer() *LedgerTransferRequest {
 	return nil
 }
 
+func (x *CaptureRequest) GetKeepOpen() bool {
+	if x != nil {
+		return x.KeepOpen
+	}
+	return false
+}
+
 type VoidRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
@@ -2293,7 +3159,7 @@ type VoidRequest struct {
 
 func (x *VoidRequest) Reset() {
 	*x = VoidRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[30]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +3171,7 @@ func (x *VoidRequest) String() string {
 func (*VoidRequest) ProtoMessage() {}
 
 func (x *VoidRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[30]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +3184,7 @@ func (x *VoidRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidRequest.ProtoReflect.Descriptor instead.
 func (*VoidRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *VoidRequest) GetMerchant() *Merchant {
@@ -2343,7 +3209,7 @@ type VoidResponse struct {
 
 func (x *VoidResponse) Reset() {
 	*x = VoidResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[31]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2355,7 +3221,7 @@ func (x *VoidResponse) String() string {
 func (*VoidResponse) ProtoMessage() {}
 
 func (x *VoidResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[31]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2368,7 +3234,7 @@ func (x *VoidResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoidResponse.ProtoReflect.Descriptor instead.
 func (*VoidResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 type TrialBalanceRequest struct {
@@ -2383,7 +3249,7 @@ type TrialBalanceRequest struct {
 
 func (x *TrialBalanceRequest) Reset() {
 	*x = TrialBalanceRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[32]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +3261,7 @@ func (x *TrialBalanceRequest) String() string {
 func (*TrialBalanceRequest) ProtoMessage() {}
 
 func (x *TrialBalanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[32]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +3274,7 @@ func (x *TrialBalanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialBalanceRequest.ProtoReflect.Descriptor instead.
 func (*TrialBalanceRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *TrialBalanceRequest) GetPrefix() string {
@@ -2438,7 +3304,7 @@ type TrialBalanceResponse struct {
 
 func (x *TrialBalanceResponse) Reset() {
 	*x = TrialBalanceResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[33]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +3316,7 @@ func (x *TrialBalanceResponse) String() string {
 func (*TrialBalanceResponse) ProtoMessage() {}
 
 func (x *TrialBalanceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[33]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +3329,7 @@ func (x *TrialBalanceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrialBalanceResponse.ProtoReflect.Descriptor instead.
 func (*TrialBalanceResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TrialBalanceResponse) GetTotals() map[string]string {
@@ -2499,14 +3365,16 @@ type LedgerFeedRequest struct {
 	Shard  uint32 `protobuf:"varint,3,opt,name=shard,proto3" json:"shard,omitempty"`
 	Shards uint32 `protobuf:"varint,4,opt,name=shards,proto3" json:"shards,omitempty"`
 	// How far marks should trail the present, from 1,000 to the default of 6,500.
-	MaxLagMillis  uint32 `protobuf:"varint,5,opt,name=max_lag_millis,json=maxLagMillis,proto3" json:"max_lag_millis,omitempty"`
+	MaxLagMillis uint32 `protobuf:"varint,5,opt,name=max_lag_millis,json=maxLagMillis,proto3" json:"max_lag_millis,omitempty"`
+	// Also send the changes that make no entry.
+	Events        bool `protobuf:"varint,30,opt,name=events,proto3" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerFeedRequest) Reset() {
 	*x = LedgerFeedRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[34]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +3386,7 @@ func (x *LedgerFeedRequest) String() string {
 func (*LedgerFeedRequest) ProtoMessage() {}
 
 func (x *LedgerFeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[34]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +3399,7 @@ func (x *LedgerFeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFeedRequest.ProtoReflect.Descriptor instead.
 func (*LedgerFeedRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *LedgerFeedRequest) GetPrefix() string {
@@ -2569,6 +3437,13 @@ func (x *LedgerFeedRequest) GetMaxLagMillis() uint32 {
 	return 0
 }
 
+func (x *LedgerFeedRequest) GetEvents() bool {
+	if x != nil {
+		return x.Events
+	}
+	return false
+}
+
 // An empty LedgerFeedResponse shows that the feed is catching up.
 type LedgerFeedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2577,14 +3452,16 @@ type LedgerFeedResponse struct {
 	// If set, it follows the entries.
 	Mark *LedgerMark `protobuf:"bytes,2,opt,name=mark,proto3" json:"mark,omitempty"`
 	// Each tells of an entry's key that something other than a ledger has written.
-	Damage        []string `protobuf:"bytes,3,rep,name=damage,proto3" json:"damage,omitempty"`
+	Damage []string `protobuf:"bytes,3,rep,name=damage,proto3" json:"damage,omitempty"`
+	// Only if the request has asked. Each merchant's come in order, and marks cover them as they do entries.
+	Events        []*AccountEvent `protobuf:"bytes,30,rep,name=events,proto3" json:"events,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LedgerFeedResponse) Reset() {
 	*x = LedgerFeedResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[35]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2596,7 +3473,7 @@ func (x *LedgerFeedResponse) String() string {
 func (*LedgerFeedResponse) ProtoMessage() {}
 
 func (x *LedgerFeedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[35]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2609,7 +3486,7 @@ func (x *LedgerFeedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerFeedResponse.ProtoReflect.Descriptor instead.
 func (*LedgerFeedResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *LedgerFeedResponse) GetEntries() []*PostedEntry {
@@ -2633,6 +3510,120 @@ func (x *LedgerFeedResponse) GetDamage() []string {
 	return nil
 }
 
+func (x *LedgerFeedResponse) GetEvents() []*AccountEvent {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
+// AccountEvent is a change to an account that makes no entry.
+type AccountEvent struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
+	// opened, closed, declined, hold-placed, hold-declined, hold-changed, hold-captured, hold-voided,
+	// hold-expired or adjustment-declined. Skip any other, since later releases may add kinds.
+	Kind string `protobuf:"bytes,2,opt,name=kind,proto3" json:"kind,omitempty"`
+	// That of the hold, or of the call that was declined.
+	Id string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
+	// With hold-placed and hold-changed.
+	Held             int64 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	ExpiresUnixMilli int64 `protobuf:"varint,5,opt,name=expires_unix_milli,json=expiresUnixMilli,proto3" json:"expires_unix_milli,omitempty"`
+	// With opened. That comes a second time if an account that a post has opened is given a currency.
+	Currency string `protobuf:"bytes,6,opt,name=currency,proto3" json:"currency,omitempty"`
+	// It rises with each of the account's writes. With merchant, kind and id, it tells an event that a resumed feed repeats.
+	Revision      int64 `protobuf:"varint,7,opt,name=revision,proto3" json:"revision,omitempty"`
+	CommitTime    int64 `protobuf:"varint,8,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AccountEvent) Reset() {
+	*x = AccountEvent{}
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[46]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AccountEvent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AccountEvent) ProtoMessage() {}
+
+func (x *AccountEvent) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[46]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AccountEvent.ProtoReflect.Descriptor instead.
+func (*AccountEvent) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{46}
+}
+
+func (x *AccountEvent) GetMerchant() *Merchant {
+	if x != nil {
+		return x.Merchant
+	}
+	return nil
+}
+
+func (x *AccountEvent) GetKind() string {
+	if x != nil {
+		return x.Kind
+	}
+	return ""
+}
+
+func (x *AccountEvent) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *AccountEvent) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *AccountEvent) GetExpiresUnixMilli() int64 {
+	if x != nil {
+		return x.ExpiresUnixMilli
+	}
+	return 0
+}
+
+func (x *AccountEvent) GetCurrency() string {
+	if x != nil {
+		return x.Currency
+	}
+	return ""
+}
+
+func (x *AccountEvent) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *AccountEvent) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
+}
+
 type PostedEntry struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Merchant *Merchant              `protobuf:"bytes,1,opt,name=merchant,proto3" json:"merchant,omitempty"`
@@ -2645,7 +3636,7 @@ type PostedEntry struct {
 
 func (x *PostedEntry) Reset() {
 	*x = PostedEntry{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[36]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2657,7 +3648,7 @@ func (x *PostedEntry) String() string {
 func (*PostedEntry) ProtoMessage() {}
 
 func (x *PostedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[36]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2670,7 +3661,7 @@ func (x *PostedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PostedEntry.ProtoReflect.Descriptor instead.
 func (*PostedEntry) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *PostedEntry) GetMerchant() *Merchant {
@@ -2707,7 +3698,7 @@ type LedgerMark struct {
 
 func (x *LedgerMark) Reset() {
 	*x = LedgerMark{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[37]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2719,7 +3710,7 @@ func (x *LedgerMark) String() string {
 func (*LedgerMark) ProtoMessage() {}
 
 func (x *LedgerMark) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[37]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2732,7 +3723,7 @@ func (x *LedgerMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LedgerMark.ProtoReflect.Descriptor instead.
 func (*LedgerMark) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *LedgerMark) GetCursor() string {
@@ -2773,7 +3764,7 @@ type ListAccountsRequest struct {
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[38]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +3776,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[38]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +3789,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListAccountsRequest) GetPrefix() string {
@@ -2843,7 +3834,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[39]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +3846,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[39]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +3859,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListAccountsResponse) GetMerchants() []*Merchant {
@@ -2909,7 +3900,7 @@ type ReconcileResponse struct {
 
 func (x *ReconcileResponse) Reset() {
 	*x = ReconcileResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[40]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2921,7 +3912,7 @@ func (x *ReconcileResponse) String() string {
 func (*ReconcileResponse) ProtoMessage() {}
 
 func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[40]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2934,7 +3925,7 @@ func (x *ReconcileResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReconcileResponse.ProtoReflect.Descriptor instead.
 func (*ReconcileResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReconcileResponse) GetEntries() int64 {
@@ -2959,7 +3950,7 @@ type TornTransfersRequest struct {
 
 func (x *TornTransfersRequest) Reset() {
 	*x = TornTransfersRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[41]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2971,7 +3962,7 @@ func (x *TornTransfersRequest) String() string {
 func (*TornTransfersRequest) ProtoMessage() {}
 
 func (x *TornTransfersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[41]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2984,7 +3975,7 @@ func (x *TornTransfersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TornTransfersRequest.ProtoReflect.Descriptor instead.
 func (*TornTransfersRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 type TornTransfersResponse struct {
@@ -2999,7 +3990,7 @@ type TornTransfersResponse struct {
 
 func (x *TornTransfersResponse) Reset() {
 	*x = TornTransfersResponse{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[42]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3011,7 +4002,7 @@ func (x *TornTransfersResponse) String() string {
 func (*TornTransfersResponse) ProtoMessage() {}
 
 func (x *TornTransfersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[42]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3024,7 +4015,7 @@ func (x *TornTransfersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TornTransfersResponse.ProtoReflect.Descriptor instead.
 func (*TornTransfersResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *TornTransfersResponse) GetTransfers() []*TornTransfer {
@@ -3056,7 +4047,7 @@ type TornTransfer struct {
 
 func (x *TornTransfer) Reset() {
 	*x = TornTransfer{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[43]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3068,7 +4059,7 @@ func (x *TornTransfer) String() string {
 func (*TornTransfer) ProtoMessage() {}
 
 func (x *TornTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[43]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3081,7 +4072,7 @@ func (x *TornTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TornTransfer.ProtoReflect.Descriptor instead.
 func (*TornTransfer) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *TornTransfer) GetId() []byte {
@@ -3129,7 +4120,7 @@ type Books struct {
 
 func (x *Books) Reset() {
 	*x = Books{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[44]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3141,7 +4132,7 @@ func (x *Books) String() string {
 func (*Books) ProtoMessage() {}
 
 func (x *Books) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[44]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3154,7 +4145,7 @@ func (x *Books) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Books.ProtoReflect.Descriptor instead.
 func (*Books) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *Books) GetZone() string {
@@ -3193,7 +4184,7 @@ type GetBooksRequest struct {
 
 func (x *GetBooksRequest) Reset() {
 	*x = GetBooksRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[45]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3205,7 +4196,7 @@ func (x *GetBooksRequest) String() string {
 func (*GetBooksRequest) ProtoMessage() {}
 
 func (x *GetBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[45]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3218,7 +4209,7 @@ func (x *GetBooksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBooksRequest.ProtoReflect.Descriptor instead.
 func (*GetBooksRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 // RetentionPolicy holds for the accounts whose keys start with its prefix, and with no longer policy's.
@@ -3235,7 +4226,7 @@ type RetentionPolicy struct {
 
 func (x *RetentionPolicy) Reset() {
 	*x = RetentionPolicy{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[46]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3247,7 +4238,7 @@ func (x *RetentionPolicy) String() string {
 func (*RetentionPolicy) ProtoMessage() {}
 
 func (x *RetentionPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[46]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3260,7 +4251,7 @@ func (x *RetentionPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionPolicy.ProtoReflect.Descriptor instead.
 func (*RetentionPolicy) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RetentionPolicy) GetPrefix() string {
@@ -3292,7 +4283,7 @@ type GetRetentionRequest struct {
 
 func (x *GetRetentionRequest) Reset() {
 	*x = GetRetentionRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[47]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3304,7 +4295,7 @@ func (x *GetRetentionRequest) String() string {
 func (*GetRetentionRequest) ProtoMessage() {}
 
 func (x *GetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[47]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3317,7 +4308,7 @@ func (x *GetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*GetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 type Retention struct {
@@ -3331,7 +4322,7 @@ type Retention struct {
 
 func (x *Retention) Reset() {
 	*x = Retention{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[48]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3343,7 +4334,7 @@ func (x *Retention) String() string {
 func (*Retention) ProtoMessage() {}
 
 func (x *Retention) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[48]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3356,7 +4347,7 @@ func (x *Retention) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retention.ProtoReflect.Descriptor instead.
 func (*Retention) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *Retention) GetPolicies() []*RetentionPolicy {
@@ -3390,7 +4381,7 @@ type RetentionNode struct {
 
 func (x *RetentionNode) Reset() {
 	*x = RetentionNode{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[49]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3402,7 +4393,7 @@ func (x *RetentionNode) String() string {
 func (*RetentionNode) ProtoMessage() {}
 
 func (x *RetentionNode) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[49]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3415,7 +4406,7 @@ func (x *RetentionNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionNode.ProtoReflect.Descriptor instead.
 func (*RetentionNode) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *RetentionNode) GetNode() uint32 {
@@ -3471,7 +4462,7 @@ type SetBooksRequest struct {
 
 func (x *SetBooksRequest) Reset() {
 	*x = SetBooksRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[50]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +4474,7 @@ func (x *SetBooksRequest) String() string {
 func (*SetBooksRequest) ProtoMessage() {}
 
 func (x *SetBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[50]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +4487,7 @@ func (x *SetBooksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBooksRequest.ProtoReflect.Descriptor instead.
 func (*SetBooksRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SetBooksRequest) GetZone() string {
@@ -3523,7 +4514,7 @@ type ClosePeriodRequest struct {
 
 func (x *ClosePeriodRequest) Reset() {
 	*x = ClosePeriodRequest{}
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[51]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3535,7 +4526,7 @@ func (x *ClosePeriodRequest) String() string {
 func (*ClosePeriodRequest) ProtoMessage() {}
 
 func (x *ClosePeriodRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[51]
+	mi := &file_leasekeeper_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3548,7 +4539,7 @@ func (x *ClosePeriodRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClosePeriodRequest.ProtoReflect.Descriptor instead.
 func (*ClosePeriodRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_leasekeeper_v1_ledger_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ClosePeriodRequest) GetDate() string {
@@ -3597,7 +4588,7 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x06answer\"e\n" +
 	"\vLedgerBatch\x12/\n" +
 	"\x05calls\x18\x01 \x03(\v2\x19.leasekeeper.v1.BatchCallR\x05calls\x12%\n" +
-	"\x0etimeout_millis\x18\x02 \x01(\rR\rtimeoutMillis\"\xca\x04\n" +
+	"\x0etimeout_millis\x18\x02 \x01(\rR\rtimeoutMillis\"\xcf\x06\n" +
 	"\tBatchCall\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x121\n" +
 	"\x04post\x18\x02 \x01(\v2\x1b.leasekeeper.v1.PostRequestH\x00R\x04post\x12C\n" +
@@ -3610,10 +4601,16 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x04hold\x18\b \x01(\v2!.leasekeeper.v1.LedgerHoldRequestH\x00R\x04hold\x12:\n" +
 	"\acapture\x18\t \x01(\v2\x1e.leasekeeper.v1.CaptureRequestH\x00R\acapture\x121\n" +
 	"\x04void\x18\n" +
-	" \x01(\v2\x1b.leasekeeper.v1.VoidRequestH\x00R\x04voidB\x06\n" +
+	" \x01(\v2\x1b.leasekeeper.v1.VoidRequestH\x00R\x04void\x12>\n" +
+	"\apayment\x18\v \x01(\v2\".leasekeeper.v1.GetTransferRequestH\x00R\apayment\x12:\n" +
+	"\areverse\x18\f \x01(\v2\x1e.leasekeeper.v1.ReverseRequestH\x00R\areverse\x12D\n" +
+	"\vadjust_hold\x18\r \x01(\v2!.leasekeeper.v1.AdjustHoldRequestH\x00R\n" +
+	"adjustHold\x12A\n" +
+	"\n" +
+	"list_holds\x18\x0e \x01(\v2 .leasekeeper.v1.ListHoldsRequestH\x00R\tlistHoldsB\x06\n" +
 	"\x04call\"F\n" +
 	"\rLedgerAnswers\x125\n" +
-	"\aanswers\x18\x01 \x03(\v2\x1b.leasekeeper.v1.BatchAnswerR\aanswers\"\xf8\x04\n" +
+	"\aanswers\x18\x01 \x03(\v2\x1b.leasekeeper.v1.BatchAnswerR\aanswers\"\xf5\x06\n" +
 	"\vBatchAnswer\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12-\n" +
 	"\x04post\x18\x02 \x01(\v2\x17.leasekeeper.v1.ReceiptH\x00R\x04post\x12D\n" +
@@ -3626,7 +4623,13 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x04hold\x18\b \x01(\v2\".leasekeeper.v1.LedgerHoldResponseH\x00R\x04hold\x12B\n" +
 	"\acapture\x18\t \x01(\v2&.leasekeeper.v1.LedgerTransferResponseH\x00R\acapture\x122\n" +
 	"\x04void\x18\n" +
-	" \x01(\v2\x1c.leasekeeper.v1.VoidResponseH\x00R\x04void\x121\n" +
+	" \x01(\v2\x1c.leasekeeper.v1.VoidResponseH\x00R\x04void\x123\n" +
+	"\apayment\x18\v \x01(\v2\x17.leasekeeper.v1.PaymentH\x00R\apayment\x12;\n" +
+	"\areverse\x18\f \x01(\v2\x1f.leasekeeper.v1.ReverseResponseH\x00R\areverse\x12E\n" +
+	"\vadjust_hold\x18\r \x01(\v2\".leasekeeper.v1.LedgerHoldResponseH\x00R\n" +
+	"adjustHold\x12B\n" +
+	"\n" +
+	"list_holds\x18\x0e \x01(\v2!.leasekeeper.v1.ListHoldsResponseH\x00R\tlistHolds\x121\n" +
 	"\x05error\x18\x0f \x01(\v2\x19.leasekeeper.v1.CallErrorH\x00R\x05errorB\b\n" +
 	"\x06answer\"9\n" +
 	"\tCallError\x12\x12\n" +
@@ -3663,7 +4666,7 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\bnext_seq\x18\x02 \x01(\x03R\anextSeq\x12\x1a\n" +
 	"\bbookmark\x18\x03 \x01(\tR\bbookmark\x12\x19\n" +
 	"\blast_seq\x18\x04 \x01(\x03R\alastSeq\x12\x14\n" +
-	"\x05final\x18\x05 \x01(\bR\x05final\"\xb0\x02\n" +
+	"\x05final\x18\x05 \x01(\bR\x05final\"\xd7\x02\n" +
 	"\vLedgerEntry\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x03R\x03seq\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x16\n" +
@@ -3677,20 +4680,62 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\btransfer\x18\t \x01(\tR\btransfer\x12\x18\n" +
 	"\acapture\x18\n" +
 	" \x01(\bR\acapture\x12%\n" +
-	"\x0eeffective_date\x18\x14 \x01(\tR\reffectiveDateB\r\n" +
-	"\v_unix_milli\"\x8b\x01\n" +
+	"\x0eeffective_date\x18\x14 \x01(\tR\reffectiveDate\x12%\n" +
+	"\x0edata_elsewhere\x18\x1e \x01(\bR\rdataElsewhereB\r\n" +
+	"\v_unix_milli\"\xad\x02\n" +
 	"\x15LedgerTransferRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
 	"\x04legs\x18\x02 \x03(\v2\x13.leasekeeper.v1.LegR\x04legs\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12%\n" +
-	"\x0eeffective_date\x18\x14 \x01(\tR\reffectiveDate\"x\n" +
+	"\x0eeffective_date\x18\x14 \x01(\tR\reffectiveDate\x12\x12\n" +
+	"\x04refs\x18\x1e \x03(\tR\x04refs\x12O\n" +
+	"\bmetadata\x18\x1f \x03(\v23.leasekeeper.v1.LedgerTransferRequest.MetadataEntryR\bmetadata\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"x\n" +
 	"\x03Leg\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12\x19\n" +
 	"\x05floor\x18\x03 \x01(\x03H\x00R\x05floor\x88\x01\x01B\b\n" +
 	"\x06_floor\"M\n" +
 	"\x16LedgerTransferResponse\x123\n" +
-	"\breceipts\x18\x01 \x03(\v2\x17.leasekeeper.v1.ReceiptR\breceipts\"\x8b\x01\n" +
+	"\breceipts\x18\x01 \x03(\v2\x17.leasekeeper.v1.ReceiptR\breceipts\"l\n" +
+	"\x12GetTransferRequest\x124\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x10\n" +
+	"\x03ref\x18\x03 \x01(\tR\x03ref\"\x8b\x04\n" +
+	"\aPayment\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12'\n" +
+	"\x04legs\x18\x02 \x03(\v2\x13.leasekeeper.v1.LegR\x04legs\x12\x12\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
+	"\x04refs\x18\x04 \x03(\tR\x04refs\x12A\n" +
+	"\bmetadata\x18\x05 \x03(\v2%.leasekeeper.v1.Payment.MetadataEntryR\bmetadata\x12%\n" +
+	"\x0eeffective_date\x18\x06 \x01(\tR\reffectiveDate\x12\x1a\n" +
+	"\btransfer\x18\a \x01(\tR\btransfer\x12\x1d\n" +
+	"\n" +
+	"unix_milli\x18\b \x01(\x03R\tunixMilli\x12/\n" +
+	"\x04hold\x18\t \x01(\v2\x1b.leasekeeper.v1.PaymentLinkR\x04hold\x12\x1b\n" +
+	"\tkeep_open\x18\n" +
+	" \x01(\bR\bkeepOpen\x127\n" +
+	"\breverses\x18\v \x01(\v2\x1b.leasekeeper.v1.PaymentLinkR\breverses\x126\n" +
+	"\treversals\x18\f \x03(\v2\x18.leasekeeper.v1.ReversalR\treversals\x1a;\n" +
+	"\rMetadataEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"S\n" +
+	"\vPaymentLink\x124\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"y\n" +
+	"\bReversal\x124\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12'\n" +
+	"\x04legs\x18\x03 \x03(\v2\x13.leasekeeper.v1.LegR\x04legs\"\x99\x01\n" +
+	"\x0eReverseRequest\x124\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x0e\n" +
+	"\x02of\x18\x02 \x01(\tR\x02of\x12A\n" +
+	"\btransfer\x18\x03 \x01(\v2%.leasekeeper.v1.LedgerTransferRequestR\btransfer\"o\n" +
+	"\x0fReverseResponse\x123\n" +
+	"\breceipts\x18\x01 \x03(\v2\x17.leasekeeper.v1.ReceiptR\breceipts\x12'\n" +
+	"\x04legs\x18\x02 \x03(\v2\x13.leasekeeper.v1.LegR\x04legs\"\x8b\x01\n" +
 	"\x12OpenAccountRequest\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x19\n" +
@@ -3718,15 +4763,37 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"for_millis\x18\x04 \x01(\x03R\tforMillis\x12\x19\n" +
 	"\x05floor\x18\x05 \x01(\x03H\x00R\x05floor\x88\x01\x01B\b\n" +
-	"\x06_floor\"p\n" +
+	"\x06_floor\"\x84\x01\n" +
 	"\x12LedgerHoldResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\tR\x05state\x12,\n" +
 	"\x12expires_unix_milli\x18\x02 \x01(\x03R\x10expiresUnixMilli\x12\x16\n" +
-	"\x06repeat\x18\x03 \x01(\bR\x06repeat\"\x9d\x01\n" +
+	"\x06repeat\x18\x03 \x01(\bR\x06repeat\x12\x12\n" +
+	"\x04held\x18\x1e \x01(\x03R\x04held\"\xc9\x01\n" +
+	"\x11AdjustHoldRequest\x124\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x12\n" +
+	"\x04hold\x18\x02 \x01(\tR\x04hold\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x16\n" +
+	"\x06amount\x18\x04 \x01(\x03R\x06amount\x12\x1d\n" +
+	"\n" +
+	"for_millis\x18\x05 \x01(\x03R\tforMillis\x12\x19\n" +
+	"\x05floor\x18\x06 \x01(\x03H\x00R\x05floor\x88\x01\x01B\b\n" +
+	"\x06_floor\"t\n" +
+	"\x10ListHoldsRequest\x124\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\fR\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"W\n" +
+	"\x11ListHoldsResponse\x12.\n" +
+	"\x05holds\x18\x01 \x03(\v2\x18.leasekeeper.v1.OpenHoldR\x05holds\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\fR\x04next\"`\n" +
+	"\bOpenHold\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x03R\x06amount\x12,\n" +
+	"\x12expires_unix_milli\x18\x03 \x01(\x03R\x10expiresUnixMilli\"\xba\x01\n" +
 	"\x0eCaptureRequest\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\tR\x04hold\x12A\n" +
-	"\btransfer\x18\x03 \x01(\v2%.leasekeeper.v1.LedgerTransferRequestR\btransfer\"W\n" +
+	"\btransfer\x18\x03 \x01(\v2%.leasekeeper.v1.LedgerTransferRequestR\btransfer\x12\x1b\n" +
+	"\tkeep_open\x18\x1e \x01(\bR\bkeepOpen\"W\n" +
 	"\vVoidRequest\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x12\n" +
 	"\x04hold\x18\x02 \x01(\tR\x04hold\"\x0e\n" +
@@ -3740,17 +4807,29 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x04mark\x18\x03 \x01(\v2\x1a.leasekeeper.v1.LedgerMarkR\x04mark\x1a9\n" +
 	"\vTotalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x97\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xaf\x01\n" +
 	"\x11LedgerFeedRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12\x14\n" +
 	"\x05shard\x18\x03 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06shards\x18\x04 \x01(\rR\x06shards\x12$\n" +
-	"\x0emax_lag_millis\x18\x05 \x01(\rR\fmaxLagMillis\"\x93\x01\n" +
+	"\x0emax_lag_millis\x18\x05 \x01(\rR\fmaxLagMillis\x12\x16\n" +
+	"\x06events\x18\x1e \x01(\bR\x06events\"\xc9\x01\n" +
 	"\x12LedgerFeedResponse\x125\n" +
 	"\aentries\x18\x01 \x03(\v2\x1b.leasekeeper.v1.PostedEntryR\aentries\x12.\n" +
 	"\x04mark\x18\x02 \x01(\v2\x1a.leasekeeper.v1.LedgerMarkR\x04mark\x12\x16\n" +
-	"\x06damage\x18\x03 \x03(\tR\x06damage\"\x97\x01\n" +
+	"\x06damage\x18\x03 \x03(\tR\x06damage\x124\n" +
+	"\x06events\x18\x1e \x03(\v2\x1c.leasekeeper.v1.AccountEventR\x06events\"\x83\x02\n" +
+	"\fAccountEvent\x124\n" +
+	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x12\n" +
+	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\tR\x02id\x12\x12\n" +
+	"\x04held\x18\x04 \x01(\x03R\x04held\x12,\n" +
+	"\x12expires_unix_milli\x18\x05 \x01(\x03R\x10expiresUnixMilli\x12\x1a\n" +
+	"\bcurrency\x18\x06 \x01(\tR\bcurrency\x12\x1a\n" +
+	"\brevision\x18\a \x01(\x03R\brevision\x12\x1f\n" +
+	"\vcommit_time\x18\b \x01(\x03R\n" +
+	"commitTime\"\x97\x01\n" +
 	"\vPostedEntry\x124\n" +
 	"\bmerchant\x18\x01 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x121\n" +
 	"\x05entry\x18\x02 \x01(\v2\x1b.leasekeeper.v1.LedgerEntryR\x05entry\x12\x1f\n" +
@@ -3813,7 +4892,7 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x05_zoneB\t\n" +
 	"\a_strict\"(\n" +
 	"\x12ClosePeriodRequest\x12\x12\n" +
-	"\x04date\x18\x01 \x01(\tR\x04date2\xec\x10\n" +
+	"\x04date\x18\x01 \x01(\tR\x04date2\xab\x13\n" +
 	"\x06Ledger\x12<\n" +
 	"\x04Post\x12\x1b.leasekeeper.v1.PostRequest\x1a\x17.leasekeeper.v1.Receipt\x12J\n" +
 	"\aPostAll\x12\x1e.leasekeeper.v1.PostAllRequest\x1a\x1f.leasekeeper.v1.PostAllResponse\x12C\n" +
@@ -3823,9 +4902,14 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x04List\x12\x1b.leasekeeper.v1.ListRequest\x1a\x1c.leasekeeper.v1.ListResponse\x12D\n" +
 	"\x06Lookup\x12\x1d.leasekeeper.v1.LookupRequest\x1a\x1b.leasekeeper.v1.LedgerEntry\x12P\n" +
 	"\tStatement\x12 .leasekeeper.v1.StatementRequest\x1a!.leasekeeper.v1.StatementResponse\x12Y\n" +
-	"\bTransfer\x12%.leasekeeper.v1.LedgerTransferRequest\x1a&.leasekeeper.v1.LedgerTransferResponse\x12M\n" +
+	"\bTransfer\x12%.leasekeeper.v1.LedgerTransferRequest\x1a&.leasekeeper.v1.LedgerTransferResponse\x12J\n" +
+	"\vGetTransfer\x12\".leasekeeper.v1.GetTransferRequest\x1a\x17.leasekeeper.v1.Payment\x12J\n" +
+	"\aReverse\x12\x1e.leasekeeper.v1.ReverseRequest\x1a\x1f.leasekeeper.v1.ReverseResponse\x12M\n" +
 	"\x04Hold\x12!.leasekeeper.v1.LedgerHoldRequest\x1a\".leasekeeper.v1.LedgerHoldResponse\x12Q\n" +
-	"\aCapture\x12\x1e.leasekeeper.v1.CaptureRequest\x1a&.leasekeeper.v1.LedgerTransferResponse\x12A\n" +
+	"\aCapture\x12\x1e.leasekeeper.v1.CaptureRequest\x1a&.leasekeeper.v1.LedgerTransferResponse\x12S\n" +
+	"\n" +
+	"AdjustHold\x12!.leasekeeper.v1.AdjustHoldRequest\x1a\".leasekeeper.v1.LedgerHoldResponse\x12P\n" +
+	"\tListHolds\x12 .leasekeeper.v1.ListHoldsRequest\x1a!.leasekeeper.v1.ListHoldsResponse\x12A\n" +
 	"\x04Void\x12\x1b.leasekeeper.v1.VoidRequest\x1a\x1c.leasekeeper.v1.VoidResponse\x12J\n" +
 	"\vOpenAccount\x12\".leasekeeper.v1.OpenAccountRequest\x1a\x17.leasekeeper.v1.Account\x12G\n" +
 	"\fCloseAccount\x12\x1e.leasekeeper.v1.AccountRequest\x1a\x17.leasekeeper.v1.Account\x12H\n" +
@@ -3858,7 +4942,7 @@ func file_leasekeeper_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_ledger_proto_rawDescData
 }
 
-var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 53)
+var file_leasekeeper_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*Merchant)(nil),               // 0: leasekeeper.v1.Merchant
 	(*Posting)(nil),                // 1: leasekeeper.v1.Posting
@@ -3883,153 +4967,201 @@ var file_leasekeeper_v1_ledger_proto_goTypes = []any{
 	(*LedgerTransferRequest)(nil),  // 20: leasekeeper.v1.LedgerTransferRequest
 	(*Leg)(nil),                    // 21: leasekeeper.v1.Leg
 	(*LedgerTransferResponse)(nil), // 22: leasekeeper.v1.LedgerTransferResponse
-	(*OpenAccountRequest)(nil),     // 23: leasekeeper.v1.OpenAccountRequest
-	(*LowerFloorRequest)(nil),      // 24: leasekeeper.v1.LowerFloorRequest
-	(*AccountRequest)(nil),         // 25: leasekeeper.v1.AccountRequest
-	(*Account)(nil),                // 26: leasekeeper.v1.Account
-	(*LedgerHoldRequest)(nil),      // 27: leasekeeper.v1.LedgerHoldRequest
-	(*LedgerHoldResponse)(nil),     // 28: leasekeeper.v1.LedgerHoldResponse
-	(*CaptureRequest)(nil),         // 29: leasekeeper.v1.CaptureRequest
-	(*VoidRequest)(nil),            // 30: leasekeeper.v1.VoidRequest
-	(*VoidResponse)(nil),           // 31: leasekeeper.v1.VoidResponse
-	(*TrialBalanceRequest)(nil),    // 32: leasekeeper.v1.TrialBalanceRequest
-	(*TrialBalanceResponse)(nil),   // 33: leasekeeper.v1.TrialBalanceResponse
-	(*LedgerFeedRequest)(nil),      // 34: leasekeeper.v1.LedgerFeedRequest
-	(*LedgerFeedResponse)(nil),     // 35: leasekeeper.v1.LedgerFeedResponse
-	(*PostedEntry)(nil),            // 36: leasekeeper.v1.PostedEntry
-	(*LedgerMark)(nil),             // 37: leasekeeper.v1.LedgerMark
-	(*ListAccountsRequest)(nil),    // 38: leasekeeper.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),   // 39: leasekeeper.v1.ListAccountsResponse
-	(*ReconcileResponse)(nil),      // 40: leasekeeper.v1.ReconcileResponse
-	(*TornTransfersRequest)(nil),   // 41: leasekeeper.v1.TornTransfersRequest
-	(*TornTransfersResponse)(nil),  // 42: leasekeeper.v1.TornTransfersResponse
-	(*TornTransfer)(nil),           // 43: leasekeeper.v1.TornTransfer
-	(*Books)(nil),                  // 44: leasekeeper.v1.Books
-	(*GetBooksRequest)(nil),        // 45: leasekeeper.v1.GetBooksRequest
-	(*RetentionPolicy)(nil),        // 46: leasekeeper.v1.RetentionPolicy
-	(*GetRetentionRequest)(nil),    // 47: leasekeeper.v1.GetRetentionRequest
-	(*Retention)(nil),              // 48: leasekeeper.v1.Retention
-	(*RetentionNode)(nil),          // 49: leasekeeper.v1.RetentionNode
-	(*SetBooksRequest)(nil),        // 50: leasekeeper.v1.SetBooksRequest
-	(*ClosePeriodRequest)(nil),     // 51: leasekeeper.v1.ClosePeriodRequest
-	nil,                            // 52: leasekeeper.v1.TrialBalanceResponse.TotalsEntry
+	(*GetTransferRequest)(nil),     // 23: leasekeeper.v1.GetTransferRequest
+	(*Payment)(nil),                // 24: leasekeeper.v1.Payment
+	(*PaymentLink)(nil),            // 25: leasekeeper.v1.PaymentLink
+	(*Reversal)(nil),               // 26: leasekeeper.v1.Reversal
+	(*ReverseRequest)(nil),         // 27: leasekeeper.v1.ReverseRequest
+	(*ReverseResponse)(nil),        // 28: leasekeeper.v1.ReverseResponse
+	(*OpenAccountRequest)(nil),     // 29: leasekeeper.v1.OpenAccountRequest
+	(*LowerFloorRequest)(nil),      // 30: leasekeeper.v1.LowerFloorRequest
+	(*AccountRequest)(nil),         // 31: leasekeeper.v1.AccountRequest
+	(*Account)(nil),                // 32: leasekeeper.v1.Account
+	(*LedgerHoldRequest)(nil),      // 33: leasekeeper.v1.LedgerHoldRequest
+	(*LedgerHoldResponse)(nil),     // 34: leasekeeper.v1.LedgerHoldResponse
+	(*AdjustHoldRequest)(nil),      // 35: leasekeeper.v1.AdjustHoldRequest
+	(*ListHoldsRequest)(nil),       // 36: leasekeeper.v1.ListHoldsRequest
+	(*ListHoldsResponse)(nil),      // 37: leasekeeper.v1.ListHoldsResponse
+	(*OpenHold)(nil),               // 38: leasekeeper.v1.OpenHold
+	(*CaptureRequest)(nil),         // 39: leasekeeper.v1.CaptureRequest
+	(*VoidRequest)(nil),            // 40: leasekeeper.v1.VoidRequest
+	(*VoidResponse)(nil),           // 41: leasekeeper.v1.VoidResponse
+	(*TrialBalanceRequest)(nil),    // 42: leasekeeper.v1.TrialBalanceRequest
+	(*TrialBalanceResponse)(nil),   // 43: leasekeeper.v1.TrialBalanceResponse
+	(*LedgerFeedRequest)(nil),      // 44: leasekeeper.v1.LedgerFeedRequest
+	(*LedgerFeedResponse)(nil),     // 45: leasekeeper.v1.LedgerFeedResponse
+	(*AccountEvent)(nil),           // 46: leasekeeper.v1.AccountEvent
+	(*PostedEntry)(nil),            // 47: leasekeeper.v1.PostedEntry
+	(*LedgerMark)(nil),             // 48: leasekeeper.v1.LedgerMark
+	(*ListAccountsRequest)(nil),    // 49: leasekeeper.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),   // 50: leasekeeper.v1.ListAccountsResponse
+	(*ReconcileResponse)(nil),      // 51: leasekeeper.v1.ReconcileResponse
+	(*TornTransfersRequest)(nil),   // 52: leasekeeper.v1.TornTransfersRequest
+	(*TornTransfersResponse)(nil),  // 53: leasekeeper.v1.TornTransfersResponse
+	(*TornTransfer)(nil),           // 54: leasekeeper.v1.TornTransfer
+	(*Books)(nil),                  // 55: leasekeeper.v1.Books
+	(*GetBooksRequest)(nil),        // 56: leasekeeper.v1.GetBooksRequest
+	(*RetentionPolicy)(nil),        // 57: leasekeeper.v1.RetentionPolicy
+	(*GetRetentionRequest)(nil),    // 58: leasekeeper.v1.GetRetentionRequest
+	(*Retention)(nil),              // 59: leasekeeper.v1.Retention
+	(*RetentionNode)(nil),          // 60: leasekeeper.v1.RetentionNode
+	(*SetBooksRequest)(nil),        // 61: leasekeeper.v1.SetBooksRequest
+	(*ClosePeriodRequest)(nil),     // 62: leasekeeper.v1.ClosePeriodRequest
+	nil,                            // 63: leasekeeper.v1.LedgerTransferRequest.MetadataEntry
+	nil,                            // 64: leasekeeper.v1.Payment.MetadataEntry
+	nil,                            // 65: leasekeeper.v1.TrialBalanceResponse.TotalsEntry
 }
 var file_leasekeeper_v1_ledger_proto_depIdxs = []int32{
-	0,  // 0: leasekeeper.v1.PostRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	1,  // 1: leasekeeper.v1.PostRequest.posting:type_name -> leasekeeper.v1.Posting
-	0,  // 2: leasekeeper.v1.PostAllRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	1,  // 3: leasekeeper.v1.PostAllRequest.postings:type_name -> leasekeeper.v1.Posting
-	6,  // 4: leasekeeper.v1.PostAllResponse.answers:type_name -> leasekeeper.v1.PostAnswer
-	3,  // 5: leasekeeper.v1.PostAnswer.receipt:type_name -> leasekeeper.v1.Receipt
-	8,  // 6: leasekeeper.v1.LedgerBatch.calls:type_name -> leasekeeper.v1.BatchCall
-	2,  // 7: leasekeeper.v1.BatchCall.post:type_name -> leasekeeper.v1.PostRequest
-	20, // 8: leasekeeper.v1.BatchCall.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
-	23, // 9: leasekeeper.v1.BatchCall.open_account:type_name -> leasekeeper.v1.OpenAccountRequest
-	12, // 10: leasekeeper.v1.BatchCall.balance:type_name -> leasekeeper.v1.BalanceRequest
-	25, // 11: leasekeeper.v1.BatchCall.get_account:type_name -> leasekeeper.v1.AccountRequest
-	4,  // 12: leasekeeper.v1.BatchCall.post_all:type_name -> leasekeeper.v1.PostAllRequest
-	27, // 13: leasekeeper.v1.BatchCall.hold:type_name -> leasekeeper.v1.LedgerHoldRequest
-	29, // 14: leasekeeper.v1.BatchCall.capture:type_name -> leasekeeper.v1.CaptureRequest
-	30, // 15: leasekeeper.v1.BatchCall.void:type_name -> leasekeeper.v1.VoidRequest
-	10, // 16: leasekeeper.v1.LedgerAnswers.answers:type_name -> leasekeeper.v1.BatchAnswer
-	3,  // 17: leasekeeper.v1.BatchAnswer.post:type_name -> leasekeeper.v1.Receipt
-	22, // 18: leasekeeper.v1.BatchAnswer.transfer:type_name -> leasekeeper.v1.LedgerTransferResponse
-	26, // 19: leasekeeper.v1.BatchAnswer.open_account:type_name -> leasekeeper.v1.Account
-	13, // 20: leasekeeper.v1.BatchAnswer.balance:type_name -> leasekeeper.v1.BalanceResponse
-	26, // 21: leasekeeper.v1.BatchAnswer.get_account:type_name -> leasekeeper.v1.Account
-	5,  // 22: leasekeeper.v1.BatchAnswer.post_all:type_name -> leasekeeper.v1.PostAllResponse
-	28, // 23: leasekeeper.v1.BatchAnswer.hold:type_name -> leasekeeper.v1.LedgerHoldResponse
-	22, // 24: leasekeeper.v1.BatchAnswer.capture:type_name -> leasekeeper.v1.LedgerTransferResponse
-	31, // 25: leasekeeper.v1.BatchAnswer.void:type_name -> leasekeeper.v1.VoidResponse
-	11, // 26: leasekeeper.v1.BatchAnswer.error:type_name -> leasekeeper.v1.CallError
-	0,  // 27: leasekeeper.v1.BalanceRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 28: leasekeeper.v1.ListRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	19, // 29: leasekeeper.v1.ListResponse.entries:type_name -> leasekeeper.v1.LedgerEntry
-	0,  // 30: leasekeeper.v1.LookupRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 31: leasekeeper.v1.StatementRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	19, // 32: leasekeeper.v1.StatementResponse.entries:type_name -> leasekeeper.v1.LedgerEntry
-	21, // 33: leasekeeper.v1.LedgerTransferRequest.legs:type_name -> leasekeeper.v1.Leg
-	0,  // 34: leasekeeper.v1.Leg.merchant:type_name -> leasekeeper.v1.Merchant
-	3,  // 35: leasekeeper.v1.LedgerTransferResponse.receipts:type_name -> leasekeeper.v1.Receipt
-	0,  // 36: leasekeeper.v1.OpenAccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 37: leasekeeper.v1.LowerFloorRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 38: leasekeeper.v1.AccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 39: leasekeeper.v1.LedgerHoldRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	0,  // 40: leasekeeper.v1.CaptureRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	20, // 41: leasekeeper.v1.CaptureRequest.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
-	0,  // 42: leasekeeper.v1.VoidRequest.merchant:type_name -> leasekeeper.v1.Merchant
-	52, // 43: leasekeeper.v1.TrialBalanceResponse.totals:type_name -> leasekeeper.v1.TrialBalanceResponse.TotalsEntry
-	37, // 44: leasekeeper.v1.TrialBalanceResponse.mark:type_name -> leasekeeper.v1.LedgerMark
-	36, // 45: leasekeeper.v1.LedgerFeedResponse.entries:type_name -> leasekeeper.v1.PostedEntry
-	37, // 46: leasekeeper.v1.LedgerFeedResponse.mark:type_name -> leasekeeper.v1.LedgerMark
-	0,  // 47: leasekeeper.v1.PostedEntry.merchant:type_name -> leasekeeper.v1.Merchant
-	19, // 48: leasekeeper.v1.PostedEntry.entry:type_name -> leasekeeper.v1.LedgerEntry
-	0,  // 49: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
-	43, // 50: leasekeeper.v1.TornTransfersResponse.transfers:type_name -> leasekeeper.v1.TornTransfer
-	0,  // 51: leasekeeper.v1.TornTransfer.merchant:type_name -> leasekeeper.v1.Merchant
-	46, // 52: leasekeeper.v1.Retention.policies:type_name -> leasekeeper.v1.RetentionPolicy
-	49, // 53: leasekeeper.v1.Retention.nodes:type_name -> leasekeeper.v1.RetentionNode
-	2,  // 54: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
-	4,  // 55: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
-	7,  // 56: leasekeeper.v1.Ledger.Batch:input_type -> leasekeeper.v1.LedgerBatch
-	7,  // 57: leasekeeper.v1.Ledger.BatchStream:input_type -> leasekeeper.v1.LedgerBatch
-	12, // 58: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
-	14, // 59: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
-	16, // 60: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
-	17, // 61: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
-	20, // 62: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
-	27, // 63: leasekeeper.v1.Ledger.Hold:input_type -> leasekeeper.v1.LedgerHoldRequest
-	29, // 64: leasekeeper.v1.Ledger.Capture:input_type -> leasekeeper.v1.CaptureRequest
-	30, // 65: leasekeeper.v1.Ledger.Void:input_type -> leasekeeper.v1.VoidRequest
-	23, // 66: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
-	25, // 67: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
-	25, // 68: leasekeeper.v1.Ledger.FreezeAccount:input_type -> leasekeeper.v1.AccountRequest
-	25, // 69: leasekeeper.v1.Ledger.UnfreezeAccount:input_type -> leasekeeper.v1.AccountRequest
-	24, // 70: leasekeeper.v1.Ledger.LowerFloor:input_type -> leasekeeper.v1.LowerFloorRequest
-	25, // 71: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
-	38, // 72: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
-	25, // 73: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
-	41, // 74: leasekeeper.v1.Ledger.TornTransfers:input_type -> leasekeeper.v1.TornTransfersRequest
-	32, // 75: leasekeeper.v1.Ledger.TrialBalance:input_type -> leasekeeper.v1.TrialBalanceRequest
-	45, // 76: leasekeeper.v1.Ledger.GetBooks:input_type -> leasekeeper.v1.GetBooksRequest
-	50, // 77: leasekeeper.v1.Ledger.SetBooks:input_type -> leasekeeper.v1.SetBooksRequest
-	51, // 78: leasekeeper.v1.Ledger.ClosePeriod:input_type -> leasekeeper.v1.ClosePeriodRequest
-	46, // 79: leasekeeper.v1.Ledger.SetRetention:input_type -> leasekeeper.v1.RetentionPolicy
-	47, // 80: leasekeeper.v1.Ledger.GetRetention:input_type -> leasekeeper.v1.GetRetentionRequest
-	34, // 81: leasekeeper.v1.Ledger.Feed:input_type -> leasekeeper.v1.LedgerFeedRequest
-	3,  // 82: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
-	5,  // 83: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
-	9,  // 84: leasekeeper.v1.Ledger.Batch:output_type -> leasekeeper.v1.LedgerAnswers
-	9,  // 85: leasekeeper.v1.Ledger.BatchStream:output_type -> leasekeeper.v1.LedgerAnswers
-	13, // 86: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
-	15, // 87: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
-	19, // 88: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
-	18, // 89: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
-	22, // 90: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
-	28, // 91: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
-	22, // 92: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
-	31, // 93: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
-	26, // 94: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
-	26, // 95: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
-	26, // 96: leasekeeper.v1.Ledger.FreezeAccount:output_type -> leasekeeper.v1.Account
-	26, // 97: leasekeeper.v1.Ledger.UnfreezeAccount:output_type -> leasekeeper.v1.Account
-	26, // 98: leasekeeper.v1.Ledger.LowerFloor:output_type -> leasekeeper.v1.Account
-	26, // 99: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
-	39, // 100: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
-	40, // 101: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
-	42, // 102: leasekeeper.v1.Ledger.TornTransfers:output_type -> leasekeeper.v1.TornTransfersResponse
-	33, // 103: leasekeeper.v1.Ledger.TrialBalance:output_type -> leasekeeper.v1.TrialBalanceResponse
-	44, // 104: leasekeeper.v1.Ledger.GetBooks:output_type -> leasekeeper.v1.Books
-	44, // 105: leasekeeper.v1.Ledger.SetBooks:output_type -> leasekeeper.v1.Books
-	44, // 106: leasekeeper.v1.Ledger.ClosePeriod:output_type -> leasekeeper.v1.Books
-	48, // 107: leasekeeper.v1.Ledger.SetRetention:output_type -> leasekeeper.v1.Retention
-	48, // 108: leasekeeper.v1.Ledger.GetRetention:output_type -> leasekeeper.v1.Retention
-	35, // 109: leasekeeper.v1.Ledger.Feed:output_type -> leasekeeper.v1.LedgerFeedResponse
-	82, // [82:110] is the sub-list for method output_type
-	54, // [54:82] is the sub-list for method input_type
-	54, // [54:54] is the sub-list for extension type_name
-	54, // [54:54] is the sub-list for extension extendee
-	0,  // [0:54] is the sub-list for field type_name
+	0,   // 0: leasekeeper.v1.PostRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	1,   // 1: leasekeeper.v1.PostRequest.posting:type_name -> leasekeeper.v1.Posting
+	0,   // 2: leasekeeper.v1.PostAllRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	1,   // 3: leasekeeper.v1.PostAllRequest.postings:type_name -> leasekeeper.v1.Posting
+	6,   // 4: leasekeeper.v1.PostAllResponse.answers:type_name -> leasekeeper.v1.PostAnswer
+	3,   // 5: leasekeeper.v1.PostAnswer.receipt:type_name -> leasekeeper.v1.Receipt
+	8,   // 6: leasekeeper.v1.LedgerBatch.calls:type_name -> leasekeeper.v1.BatchCall
+	2,   // 7: leasekeeper.v1.BatchCall.post:type_name -> leasekeeper.v1.PostRequest
+	20,  // 8: leasekeeper.v1.BatchCall.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
+	29,  // 9: leasekeeper.v1.BatchCall.open_account:type_name -> leasekeeper.v1.OpenAccountRequest
+	12,  // 10: leasekeeper.v1.BatchCall.balance:type_name -> leasekeeper.v1.BalanceRequest
+	31,  // 11: leasekeeper.v1.BatchCall.get_account:type_name -> leasekeeper.v1.AccountRequest
+	4,   // 12: leasekeeper.v1.BatchCall.post_all:type_name -> leasekeeper.v1.PostAllRequest
+	33,  // 13: leasekeeper.v1.BatchCall.hold:type_name -> leasekeeper.v1.LedgerHoldRequest
+	39,  // 14: leasekeeper.v1.BatchCall.capture:type_name -> leasekeeper.v1.CaptureRequest
+	40,  // 15: leasekeeper.v1.BatchCall.void:type_name -> leasekeeper.v1.VoidRequest
+	23,  // 16: leasekeeper.v1.BatchCall.payment:type_name -> leasekeeper.v1.GetTransferRequest
+	27,  // 17: leasekeeper.v1.BatchCall.reverse:type_name -> leasekeeper.v1.ReverseRequest
+	35,  // 18: leasekeeper.v1.BatchCall.adjust_hold:type_name -> leasekeeper.v1.AdjustHoldRequest
+	36,  // 19: leasekeeper.v1.BatchCall.list_holds:type_name -> leasekeeper.v1.ListHoldsRequest
+	10,  // 20: leasekeeper.v1.LedgerAnswers.answers:type_name -> leasekeeper.v1.BatchAnswer
+	3,   // 21: leasekeeper.v1.BatchAnswer.post:type_name -> leasekeeper.v1.Receipt
+	22,  // 22: leasekeeper.v1.BatchAnswer.transfer:type_name -> leasekeeper.v1.LedgerTransferResponse
+	32,  // 23: leasekeeper.v1.BatchAnswer.open_account:type_name -> leasekeeper.v1.Account
+	13,  // 24: leasekeeper.v1.BatchAnswer.balance:type_name -> leasekeeper.v1.BalanceResponse
+	32,  // 25: leasekeeper.v1.BatchAnswer.get_account:type_name -> leasekeeper.v1.Account
+	5,   // 26: leasekeeper.v1.BatchAnswer.post_all:type_name -> leasekeeper.v1.PostAllResponse
+	34,  // 27: leasekeeper.v1.BatchAnswer.hold:type_name -> leasekeeper.v1.LedgerHoldResponse
+	22,  // 28: leasekeeper.v1.BatchAnswer.capture:type_name -> leasekeeper.v1.LedgerTransferResponse
+	41,  // 29: leasekeeper.v1.BatchAnswer.void:type_name -> leasekeeper.v1.VoidResponse
+	24,  // 30: leasekeeper.v1.BatchAnswer.payment:type_name -> leasekeeper.v1.Payment
+	28,  // 31: leasekeeper.v1.BatchAnswer.reverse:type_name -> leasekeeper.v1.ReverseResponse
+	34,  // 32: leasekeeper.v1.BatchAnswer.adjust_hold:type_name -> leasekeeper.v1.LedgerHoldResponse
+	37,  // 33: leasekeeper.v1.BatchAnswer.list_holds:type_name -> leasekeeper.v1.ListHoldsResponse
+	11,  // 34: leasekeeper.v1.BatchAnswer.error:type_name -> leasekeeper.v1.CallError
+	0,   // 35: leasekeeper.v1.BalanceRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,   // 36: leasekeeper.v1.ListRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	19,  // 37: leasekeeper.v1.ListResponse.entries:type_name -> leasekeeper.v1.LedgerEntry
+	0,   // 38: leasekeeper.v1.LookupRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,   // 39: leasekeeper.v1.StatementRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	19,  // 40: leasekeeper.v1.StatementResponse.entries:type_name -> leasekeeper.v1.LedgerEntry
+	21,  // 41: leasekeeper.v1.LedgerTransferRequest.legs:type_name -> leasekeeper.v1.Leg
+	63,  // 42: leasekeeper.v1.LedgerTransferRequest.metadata:type_name -> leasekeeper.v1.LedgerTransferRequest.MetadataEntry
+	0,   // 43: leasekeeper.v1.Leg.merchant:type_name -> leasekeeper.v1.Merchant
+	3,   // 44: leasekeeper.v1.LedgerTransferResponse.receipts:type_name -> leasekeeper.v1.Receipt
+	0,   // 45: leasekeeper.v1.GetTransferRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	21,  // 46: leasekeeper.v1.Payment.legs:type_name -> leasekeeper.v1.Leg
+	64,  // 47: leasekeeper.v1.Payment.metadata:type_name -> leasekeeper.v1.Payment.MetadataEntry
+	25,  // 48: leasekeeper.v1.Payment.hold:type_name -> leasekeeper.v1.PaymentLink
+	25,  // 49: leasekeeper.v1.Payment.reverses:type_name -> leasekeeper.v1.PaymentLink
+	26,  // 50: leasekeeper.v1.Payment.reversals:type_name -> leasekeeper.v1.Reversal
+	0,   // 51: leasekeeper.v1.PaymentLink.merchant:type_name -> leasekeeper.v1.Merchant
+	0,   // 52: leasekeeper.v1.Reversal.merchant:type_name -> leasekeeper.v1.Merchant
+	21,  // 53: leasekeeper.v1.Reversal.legs:type_name -> leasekeeper.v1.Leg
+	0,   // 54: leasekeeper.v1.ReverseRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	20,  // 55: leasekeeper.v1.ReverseRequest.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
+	3,   // 56: leasekeeper.v1.ReverseResponse.receipts:type_name -> leasekeeper.v1.Receipt
+	21,  // 57: leasekeeper.v1.ReverseResponse.legs:type_name -> leasekeeper.v1.Leg
+	0,   // 58: leasekeeper.v1.OpenAccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,   // 59: leasekeeper.v1.LowerFloorRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,   // 60: leasekeeper.v1.AccountRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,   // 61: leasekeeper.v1.LedgerHoldRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,   // 62: leasekeeper.v1.AdjustHoldRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	0,   // 63: leasekeeper.v1.ListHoldsRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	38,  // 64: leasekeeper.v1.ListHoldsResponse.holds:type_name -> leasekeeper.v1.OpenHold
+	0,   // 65: leasekeeper.v1.CaptureRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	20,  // 66: leasekeeper.v1.CaptureRequest.transfer:type_name -> leasekeeper.v1.LedgerTransferRequest
+	0,   // 67: leasekeeper.v1.VoidRequest.merchant:type_name -> leasekeeper.v1.Merchant
+	65,  // 68: leasekeeper.v1.TrialBalanceResponse.totals:type_name -> leasekeeper.v1.TrialBalanceResponse.TotalsEntry
+	48,  // 69: leasekeeper.v1.TrialBalanceResponse.mark:type_name -> leasekeeper.v1.LedgerMark
+	47,  // 70: leasekeeper.v1.LedgerFeedResponse.entries:type_name -> leasekeeper.v1.PostedEntry
+	48,  // 71: leasekeeper.v1.LedgerFeedResponse.mark:type_name -> leasekeeper.v1.LedgerMark
+	46,  // 72: leasekeeper.v1.LedgerFeedResponse.events:type_name -> leasekeeper.v1.AccountEvent
+	0,   // 73: leasekeeper.v1.AccountEvent.merchant:type_name -> leasekeeper.v1.Merchant
+	0,   // 74: leasekeeper.v1.PostedEntry.merchant:type_name -> leasekeeper.v1.Merchant
+	19,  // 75: leasekeeper.v1.PostedEntry.entry:type_name -> leasekeeper.v1.LedgerEntry
+	0,   // 76: leasekeeper.v1.ListAccountsResponse.merchants:type_name -> leasekeeper.v1.Merchant
+	54,  // 77: leasekeeper.v1.TornTransfersResponse.transfers:type_name -> leasekeeper.v1.TornTransfer
+	0,   // 78: leasekeeper.v1.TornTransfer.merchant:type_name -> leasekeeper.v1.Merchant
+	57,  // 79: leasekeeper.v1.Retention.policies:type_name -> leasekeeper.v1.RetentionPolicy
+	60,  // 80: leasekeeper.v1.Retention.nodes:type_name -> leasekeeper.v1.RetentionNode
+	2,   // 81: leasekeeper.v1.Ledger.Post:input_type -> leasekeeper.v1.PostRequest
+	4,   // 82: leasekeeper.v1.Ledger.PostAll:input_type -> leasekeeper.v1.PostAllRequest
+	7,   // 83: leasekeeper.v1.Ledger.Batch:input_type -> leasekeeper.v1.LedgerBatch
+	7,   // 84: leasekeeper.v1.Ledger.BatchStream:input_type -> leasekeeper.v1.LedgerBatch
+	12,  // 85: leasekeeper.v1.Ledger.Balance:input_type -> leasekeeper.v1.BalanceRequest
+	14,  // 86: leasekeeper.v1.Ledger.List:input_type -> leasekeeper.v1.ListRequest
+	16,  // 87: leasekeeper.v1.Ledger.Lookup:input_type -> leasekeeper.v1.LookupRequest
+	17,  // 88: leasekeeper.v1.Ledger.Statement:input_type -> leasekeeper.v1.StatementRequest
+	20,  // 89: leasekeeper.v1.Ledger.Transfer:input_type -> leasekeeper.v1.LedgerTransferRequest
+	23,  // 90: leasekeeper.v1.Ledger.GetTransfer:input_type -> leasekeeper.v1.GetTransferRequest
+	27,  // 91: leasekeeper.v1.Ledger.Reverse:input_type -> leasekeeper.v1.ReverseRequest
+	33,  // 92: leasekeeper.v1.Ledger.Hold:input_type -> leasekeeper.v1.LedgerHoldRequest
+	39,  // 93: leasekeeper.v1.Ledger.Capture:input_type -> leasekeeper.v1.CaptureRequest
+	35,  // 94: leasekeeper.v1.Ledger.AdjustHold:input_type -> leasekeeper.v1.AdjustHoldRequest
+	36,  // 95: leasekeeper.v1.Ledger.ListHolds:input_type -> leasekeeper.v1.ListHoldsRequest
+	40,  // 96: leasekeeper.v1.Ledger.Void:input_type -> leasekeeper.v1.VoidRequest
+	29,  // 97: leasekeeper.v1.Ledger.OpenAccount:input_type -> leasekeeper.v1.OpenAccountRequest
+	31,  // 98: leasekeeper.v1.Ledger.CloseAccount:input_type -> leasekeeper.v1.AccountRequest
+	31,  // 99: leasekeeper.v1.Ledger.FreezeAccount:input_type -> leasekeeper.v1.AccountRequest
+	31,  // 100: leasekeeper.v1.Ledger.UnfreezeAccount:input_type -> leasekeeper.v1.AccountRequest
+	30,  // 101: leasekeeper.v1.Ledger.LowerFloor:input_type -> leasekeeper.v1.LowerFloorRequest
+	31,  // 102: leasekeeper.v1.Ledger.GetAccount:input_type -> leasekeeper.v1.AccountRequest
+	49,  // 103: leasekeeper.v1.Ledger.ListAccounts:input_type -> leasekeeper.v1.ListAccountsRequest
+	31,  // 104: leasekeeper.v1.Ledger.Reconcile:input_type -> leasekeeper.v1.AccountRequest
+	52,  // 105: leasekeeper.v1.Ledger.TornTransfers:input_type -> leasekeeper.v1.TornTransfersRequest
+	42,  // 106: leasekeeper.v1.Ledger.TrialBalance:input_type -> leasekeeper.v1.TrialBalanceRequest
+	56,  // 107: leasekeeper.v1.Ledger.GetBooks:input_type -> leasekeeper.v1.GetBooksRequest
+	61,  // 108: leasekeeper.v1.Ledger.SetBooks:input_type -> leasekeeper.v1.SetBooksRequest
+	62,  // 109: leasekeeper.v1.Ledger.ClosePeriod:input_type -> leasekeeper.v1.ClosePeriodRequest
+	57,  // 110: leasekeeper.v1.Ledger.SetRetention:input_type -> leasekeeper.v1.RetentionPolicy
+	58,  // 111: leasekeeper.v1.Ledger.GetRetention:input_type -> leasekeeper.v1.GetRetentionRequest
+	44,  // 112: leasekeeper.v1.Ledger.Feed:input_type -> leasekeeper.v1.LedgerFeedRequest
+	3,   // 113: leasekeeper.v1.Ledger.Post:output_type -> leasekeeper.v1.Receipt
+	5,   // 114: leasekeeper.v1.Ledger.PostAll:output_type -> leasekeeper.v1.PostAllResponse
+	9,   // 115: leasekeeper.v1.Ledger.Batch:output_type -> leasekeeper.v1.LedgerAnswers
+	9,   // 116: leasekeeper.v1.Ledger.BatchStream:output_type -> leasekeeper.v1.LedgerAnswers
+	13,  // 117: leasekeeper.v1.Ledger.Balance:output_type -> leasekeeper.v1.BalanceResponse
+	15,  // 118: leasekeeper.v1.Ledger.List:output_type -> leasekeeper.v1.ListResponse
+	19,  // 119: leasekeeper.v1.Ledger.Lookup:output_type -> leasekeeper.v1.LedgerEntry
+	18,  // 120: leasekeeper.v1.Ledger.Statement:output_type -> leasekeeper.v1.StatementResponse
+	22,  // 121: leasekeeper.v1.Ledger.Transfer:output_type -> leasekeeper.v1.LedgerTransferResponse
+	24,  // 122: leasekeeper.v1.Ledger.GetTransfer:output_type -> leasekeeper.v1.Payment
+	28,  // 123: leasekeeper.v1.Ledger.Reverse:output_type -> leasekeeper.v1.ReverseResponse
+	34,  // 124: leasekeeper.v1.Ledger.Hold:output_type -> leasekeeper.v1.LedgerHoldResponse
+	22,  // 125: leasekeeper.v1.Ledger.Capture:output_type -> leasekeeper.v1.LedgerTransferResponse
+	34,  // 126: leasekeeper.v1.Ledger.AdjustHold:output_type -> leasekeeper.v1.LedgerHoldResponse
+	37,  // 127: leasekeeper.v1.Ledger.ListHolds:output_type -> leasekeeper.v1.ListHoldsResponse
+	41,  // 128: leasekeeper.v1.Ledger.Void:output_type -> leasekeeper.v1.VoidResponse
+	32,  // 129: leasekeeper.v1.Ledger.OpenAccount:output_type -> leasekeeper.v1.Account
+	32,  // 130: leasekeeper.v1.Ledger.CloseAccount:output_type -> leasekeeper.v1.Account
+	32,  // 131: leasekeeper.v1.Ledger.FreezeAccount:output_type -> leasekeeper.v1.Account
+	32,  // 132: leasekeeper.v1.Ledger.UnfreezeAccount:output_type -> leasekeeper.v1.Account
+	32,  // 133: leasekeeper.v1.Ledger.LowerFloor:output_type -> leasekeeper.v1.Account
+	32,  // 134: leasekeeper.v1.Ledger.GetAccount:output_type -> leasekeeper.v1.Account
+	50,  // 135: leasekeeper.v1.Ledger.ListAccounts:output_type -> leasekeeper.v1.ListAccountsResponse
+	51,  // 136: leasekeeper.v1.Ledger.Reconcile:output_type -> leasekeeper.v1.ReconcileResponse
+	53,  // 137: leasekeeper.v1.Ledger.TornTransfers:output_type -> leasekeeper.v1.TornTransfersResponse
+	43,  // 138: leasekeeper.v1.Ledger.TrialBalance:output_type -> leasekeeper.v1.TrialBalanceResponse
+	55,  // 139: leasekeeper.v1.Ledger.GetBooks:output_type -> leasekeeper.v1.Books
+	55,  // 140: leasekeeper.v1.Ledger.SetBooks:output_type -> leasekeeper.v1.Books
+	55,  // 141: leasekeeper.v1.Ledger.ClosePeriod:output_type -> leasekeeper.v1.Books
+	59,  // 142: leasekeeper.v1.Ledger.SetRetention:output_type -> leasekeeper.v1.Retention
+	59,  // 143: leasekeeper.v1.Ledger.GetRetention:output_type -> leasekeeper.v1.Retention
+	45,  // 144: leasekeeper.v1.Ledger.Feed:output_type -> leasekeeper.v1.LedgerFeedResponse
+	113, // [113:145] is the sub-list for method output_type
+	81,  // [81:113] is the sub-list for method input_type
+	81,  // [81:81] is the sub-list for extension type_name
+	81,  // [81:81] is the sub-list for extension extendee
+	0,   // [0:81] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_proto_init() }
@@ -4052,6 +5184,10 @@ func file_leasekeeper_v1_ledger_proto_init() {
 		(*BatchCall_Hold)(nil),
 		(*BatchCall_Capture)(nil),
 		(*BatchCall_Void)(nil),
+		(*BatchCall_Payment)(nil),
+		(*BatchCall_Reverse)(nil),
+		(*BatchCall_AdjustHold)(nil),
+		(*BatchCall_ListHolds)(nil),
 	}
 	file_leasekeeper_v1_ledger_proto_msgTypes[10].OneofWrappers = []any{
 		(*BatchAnswer_Post)(nil),
@@ -4063,22 +5199,27 @@ func file_leasekeeper_v1_ledger_proto_init() {
 		(*BatchAnswer_Hold)(nil),
 		(*BatchAnswer_Capture)(nil),
 		(*BatchAnswer_Void)(nil),
+		(*BatchAnswer_Payment)(nil),
+		(*BatchAnswer_Reverse)(nil),
+		(*BatchAnswer_AdjustHold)(nil),
+		(*BatchAnswer_ListHolds)(nil),
 		(*BatchAnswer_Error)(nil),
 	}
 	file_leasekeeper_v1_ledger_proto_msgTypes[17].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_proto_msgTypes[19].OneofWrappers = []any{}
 	file_leasekeeper_v1_ledger_proto_msgTypes[21].OneofWrappers = []any{}
-	file_leasekeeper_v1_ledger_proto_msgTypes[23].OneofWrappers = []any{}
-	file_leasekeeper_v1_ledger_proto_msgTypes[26].OneofWrappers = []any{}
-	file_leasekeeper_v1_ledger_proto_msgTypes[27].OneofWrappers = []any{}
-	file_leasekeeper_v1_ledger_proto_msgTypes[50].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_proto_msgTypes[29].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_proto_msgTypes[32].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_proto_msgTypes[33].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_proto_msgTypes[35].OneofWrappers = []any{}
+	file_leasekeeper_v1_ledger_proto_msgTypes[61].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_ledger_proto_rawDesc), len(file_leasekeeper_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   53,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,8 +28,12 @@ const (
 	Ledger_Lookup_FullMethodName          = "/leasekeeper.v1.Ledger/Lookup"
 	Ledger_Statement_FullMethodName       = "/leasekeeper.v1.Ledger/Statement"
 	Ledger_Transfer_FullMethodName        = "/leasekeeper.v1.Ledger/Transfer"
+	Ledger_GetTransfer_FullMethodName     = "/leasekeeper.v1.Ledger/GetTransfer"
+	Ledger_Reverse_FullMethodName         = "/leasekeeper.v1.Ledger/Reverse"
 	Ledger_Hold_FullMethodName            = "/leasekeeper.v1.Ledger/Hold"
 	Ledger_Capture_FullMethodName         = "/leasekeeper.v1.Ledger/Capture"
+	Ledger_AdjustHold_FullMethodName      = "/leasekeeper.v1.Ledger/AdjustHold"
+	Ledger_ListHolds_FullMethodName       = "/leasekeeper.v1.Ledger/ListHolds"
 	Ledger_Void_FullMethodName            = "/leasekeeper.v1.Ledger/Void"
 	Ledger_OpenAccount_FullMethodName     = "/leasekeeper.v1.Ledger/OpenAccount"
 	Ledger_CloseAccount_FullMethodName    = "/leasekeeper.v1.Ledger/CloseAccount"
@@ -61,12 +65,13 @@ const (
 // An error from the ledger has its name in the trailer "leasekeeper-error":
 //
 //	declined          FAILED_PRECONDITION   final for the ID
-//	conflict          ALREADY_EXISTS        final: the ID has other content
-//	not-found         NOT_FOUND             no entry, or no hold, has the ID yet
+//	conflict          ALREADY_EXISTS        final: the ID has other content, or a reference is taken
+//	not-found         NOT_FOUND             nothing has the ID or the reference yet
 //	hold-ended        FAILED_PRECONDITION   final: the hold is captured, voided, expired or declined
 //	no-account        NOT_FOUND             the account has not been opened yet
 //	closed            FAILED_PRECONDITION   final: the account is closed
 //	period-closed     FAILED_PRECONDITION   final: the effective date has been closed
+//	exceeds-original  FAILED_PRECONDITION   final: less is left of the original than the reversal takes
 //	frozen            FAILED_PRECONDITION   the account takes no debit until it is unfrozen
 //	not-empty         FAILED_PRECONDITION   the account cannot be closed yet
 //	currency          FAILED_PRECONDITION   an account has another currency, or none
@@ -112,10 +117,19 @@ type LedgerClient interface {
 	Statement(ctx context.Context, in *StatementRequest, opts ...grpc.CallOption) (*StatementResponse, error)
 	// Transfer posts all of its legs or none. Every account must be open and have a currency.
 	Transfer(ctx context.Context, in *LedgerTransferRequest, opts ...grpc.CallOption) (*LedgerTransferResponse, error)
+	// GetTransfer returns a transfer, a capture or a reversal, by one of its legs or by a reference.
+	// It also needs the right to read the account of the first leg, which has the record.
+	GetTransfer(ctx context.Context, in *GetTransferRequest, opts ...grpc.CallOption) (*Payment, error)
+	// Reverse is a transfer that takes back all of another, or a part. It also needs the right to that one's first account.
+	Reverse(ctx context.Context, in *ReverseRequest, opts ...grpc.CallOption) (*ReverseResponse, error)
 	// Hold reserves money until it is captured, is voided or expires. Floors apply to what is not held.
 	Hold(ctx context.Context, in *LedgerHoldRequest, opts ...grpc.CallOption) (*LedgerHoldResponse, error)
-	// Capture is a transfer that takes at most a hold's amount, and frees the rest.
+	// Capture is a transfer that takes at most a hold's amount, and frees the rest or keeps that held.
 	Capture(ctx context.Context, in *CaptureRequest, opts ...grpc.CallOption) (*LedgerTransferResponse, error)
+	// AdjustHold changes the amount of an open hold, its time or both. A raise that is declined leaves the hold as it was.
+	AdjustHold(ctx context.Context, in *AdjustHoldRequest, opts ...grpc.CallOption) (*LedgerHoldResponse, error)
+	// ListHolds returns one page of an account's open holds, in the order of their IDs.
+	ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*ListHoldsResponse, error)
 	// Void frees all of a hold.
 	Void(ctx context.Context, in *VoidRequest, opts ...grpc.CallOption) (*VoidResponse, error)
 	// OpenAccount opens an account with a currency, or gives one to an account that a post has opened.
@@ -258,6 +272,26 @@ func (c *ledgerClient) Transfer(ctx context.Context, in *LedgerTransferRequest, 
 	return out, nil
 }
 
+func (c *ledgerClient) GetTransfer(ctx context.Context, in *GetTransferRequest, opts ...grpc.CallOption) (*Payment, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Payment)
+	err := c.cc.Invoke(ctx, Ledger_GetTransfer_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) Reverse(ctx context.Context, in *ReverseRequest, opts ...grpc.CallOption) (*ReverseResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReverseResponse)
+	err := c.cc.Invoke(ctx, Ledger_Reverse_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *ledgerClient) Hold(ctx context.Context, in *LedgerHoldRequest, opts ...grpc.CallOption) (*LedgerHoldResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LedgerHoldResponse)
@@ -272,6 +306,26 @@ func (c *ledgerClient) Capture(ctx context.Context, in *CaptureRequest, opts ...
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(LedgerTransferResponse)
 	err := c.cc.Invoke(ctx, Ledger_Capture_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) AdjustHold(ctx context.Context, in *AdjustHoldRequest, opts ...grpc.CallOption) (*LedgerHoldResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LedgerHoldResponse)
+	err := c.cc.Invoke(ctx, Ledger_AdjustHold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *ledgerClient) ListHolds(ctx context.Context, in *ListHoldsRequest, opts ...grpc.CallOption) (*ListHoldsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListHoldsResponse)
+	err := c.cc.Invoke(ctx, Ledger_ListHolds_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -469,12 +523,13 @@ type Ledger_FeedClient = grpc.ServerStreamingClient[LedgerFeedResponse]
 // An error from the ledger has its name in the trailer "leasekeeper-error":
 //
 //	declined          FAILED_PRECONDITION   final for the ID
-//	conflict          ALREADY_EXISTS        final: the ID has other content
-//	not-found         NOT_FOUND             no entry, or no hold, has the ID yet
+//	conflict          ALREADY_EXISTS        final: the ID has other content, or a reference is taken
+//	not-found         NOT_FOUND             nothing has the ID or the reference yet
 //	hold-ended        FAILED_PRECONDITION   final: the hold is captured, voided, expired or declined
 //	no-account        NOT_FOUND             the account has not been opened yet
 //	closed            FAILED_PRECONDITION   final: the account is closed
 //	period-closed     FAILED_PRECONDITION   final: the effective date has been closed
+//	exceeds-original  FAILED_PRECONDITION   final: less is left of the original than the reversal takes
 //	frozen            FAILED_PRECONDITION   the account takes no debit until it is unfrozen
 //	not-empty         FAILED_PRECONDITION   the account cannot be closed yet
 //	currency          FAILED_PRECONDITION   an account has another currency, or none
@@ -520,10 +575,19 @@ type LedgerServer interface {
 	Statement(context.Context, *StatementRequest) (*StatementResponse, error)
 	// Transfer posts all of its legs or none. Every account must be open and have a currency.
 	Transfer(context.Context, *LedgerTransferRequest) (*LedgerTransferResponse, error)
+	// GetTransfer returns a transfer, a capture or a reversal, by one of its legs or by a reference.
+	// It also needs the right to read the account of the first leg, which has the record.
+	GetTransfer(context.Context, *GetTransferRequest) (*Payment, error)
+	// Reverse is a transfer that takes back all of another, or a part. It also needs the right to that one's first account.
+	Reverse(context.Context, *ReverseRequest) (*ReverseResponse, error)
 	// Hold reserves money until it is captured, is voided or expires. Floors apply to what is not held.
 	Hold(context.Context, *LedgerHoldRequest) (*LedgerHoldResponse, error)
-	// Capture is a transfer that takes at most a hold's amount, and frees the rest.
+	// Capture is a transfer that takes at most a hold's amount, and frees the rest or keeps that held.
 	Capture(context.Context, *CaptureRequest) (*LedgerTransferResponse, error)
+	// AdjustHold changes the amount of an open hold, its time or both. A raise that is declined leaves the hold as it was.
+	AdjustHold(context.Context, *AdjustHoldRequest) (*LedgerHoldResponse, error)
+	// ListHolds returns one page of an account's open holds, in the order of their IDs.
+	ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error)
 	// Void frees all of a hold.
 	Void(context.Context, *VoidRequest) (*VoidResponse, error)
 	// OpenAccount opens an account with a currency, or gives one to an account that a post has opened.
@@ -600,11 +664,23 @@ func (UnimplementedLedgerServer) Statement(context.Context, *StatementRequest) (
 func (UnimplementedLedgerServer) Transfer(context.Context, *LedgerTransferRequest) (*LedgerTransferResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Transfer not implemented")
 }
+func (UnimplementedLedgerServer) GetTransfer(context.Context, *GetTransferRequest) (*Payment, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetTransfer not implemented")
+}
+func (UnimplementedLedgerServer) Reverse(context.Context, *ReverseRequest) (*ReverseResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Reverse not implemented")
+}
 func (UnimplementedLedgerServer) Hold(context.Context, *LedgerHoldRequest) (*LedgerHoldResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Hold not implemented")
 }
 func (UnimplementedLedgerServer) Capture(context.Context, *CaptureRequest) (*LedgerTransferResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Capture not implemented")
+}
+func (UnimplementedLedgerServer) AdjustHold(context.Context, *AdjustHoldRequest) (*LedgerHoldResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AdjustHold not implemented")
+}
+func (UnimplementedLedgerServer) ListHolds(context.Context, *ListHoldsRequest) (*ListHoldsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListHolds not implemented")
 }
 func (UnimplementedLedgerServer) Void(context.Context, *VoidRequest) (*VoidResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Void not implemented")
@@ -829,6 +905,42 @@ func _Ledger_Transfer_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Ledger_GetTransfer_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetTransferRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).GetTransfer(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_GetTransfer_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).GetTransfer(ctx, req.(*GetTransferRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_Reverse_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReverseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).Reverse(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_Reverse_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).Reverse(ctx, req.(*ReverseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Ledger_Hold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(LedgerHoldRequest)
 	if err := dec(in); err != nil {
@@ -861,6 +973,42 @@ func _Ledger_Capture_Handler(srv interface{}, ctx context.Context, dec func(inte
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(LedgerServer).Capture(ctx, req.(*CaptureRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_AdjustHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AdjustHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).AdjustHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_AdjustHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).AdjustHold(ctx, req.(*AdjustHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Ledger_ListHolds_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListHoldsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(LedgerServer).ListHolds(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Ledger_ListHolds_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(LedgerServer).ListHolds(ctx, req.(*ListHoldsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -1204,12 +1352,28 @@ var Ledger_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Ledger_Transfer_Handler,
 		},
 		{
+			MethodName: "GetTransfer",
+			Handler:    _Ledger_GetTransfer_Handler,
+		},
+		{
+			MethodName: "Reverse",
+			Handler:    _Ledger_Reverse_Handler,
+		},
+		{
 			MethodName: "Hold",
 			Handler:    _Ledger_Hold_Handler,
 		},
 		{
 			MethodName: "Capture",
 			Handler:    _Ledger_Capture_Handler,
+		},
+		{
+			MethodName: "AdjustHold",
+			Handler:    _Ledger_AdjustHold_Handler,
+		},
+		{
+			MethodName: "ListHolds",
+			Handler:    _Ledger_ListHolds_Handler,
 		},
 		{
 			MethodName: "Void",

@@ -268,7 +268,7 @@ const (
 	Obstacle_OBSTACLE_DAMAGE Obstacle = 12
 	// The account is not open in the leg's currency.
 	Obstacle_OBSTACLE_CURRENCY Obstacle = 13
-	// The leg's hold is not as LegOp.hold_trace says, has expired, or is too small.
+	// The leg's hold is not as LegOp.hold_trace says, has expired, or is too small. Or a hold that is to be adjusted is not open.
 	Obstacle_OBSTACLE_HOLD Obstacle = 14
 	// The holder's node has met an error that the posts before this one have no part in. Sending the rest again tells it.
 	Obstacle_OBSTACLE_ASK_AGAIN Obstacle = 17
@@ -760,7 +760,9 @@ type Post struct {
 	// As in Put. The default is a hash of the request's ID, plus the post's position.
 	Writer uint64 `protobuf:"fixed64,7,opt,name=writer,proto3" json:"writer,omitempty"`
 	// The effective date, counted from 1970. The default is today.
-	Effective     int64 `protobuf:"varint,8,opt,name=effective,proto3" json:"effective,omitempty"`
+	Effective int64 `protobuf:"varint,8,opt,name=effective,proto3" json:"effective,omitempty"`
+	// If set, this is the ID of a hold, which is to have the amount and the time, except for one that is 0. The post is alone in its request.
+	Adjusts       []byte `protobuf:"bytes,30,opt,name=adjusts,proto3" json:"adjusts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -851,6 +853,13 @@ func (x *Post) GetEffective() int64 {
 	return 0
 }
 
+func (x *Post) GetAdjusts() []byte {
+	if x != nil {
+		return x.Adjusts
+	}
+	return nil
+}
+
 // LegOp is one account's share of a transfer. Its part votes yes if it can be posted, and its commit
 // cannot then fail. The batch of a part that votes no has not succeeded, and its result says why.
 type LegOp struct {
@@ -874,7 +883,13 @@ type LegOp struct {
 	Refusal Verdict `protobuf:"varint,10,opt,name=refusal,proto3,enum=leasekeeper.v1.Verdict" json:"refusal,omitempty"`
 	Stopped string  `protobuf:"bytes,11,opt,name=stopped,proto3" json:"stopped,omitempty"`
 	// The part's vote sets this, in its record.
-	Terms         *LegTerms `protobuf:"bytes,12,opt,name=terms,proto3" json:"terms,omitempty"`
+	Terms *LegTerms `protobuf:"bytes,12,opt,name=terms,proto3" json:"terms,omitempty"`
+	// A TransferRecord, which the entry stores unread.
+	Annex []byte `protobuf:"bytes,30,opt,name=annex,proto3" json:"annex,omitempty"`
+	// If set, the post's data is only the name and its space, and this is the SHA-256 of the whole.
+	DataHash []byte `protobuf:"bytes,31,opt,name=data_hash,json=dataHash,proto3" json:"data_hash,omitempty"`
+	// What the leg does not take of its hold stays held.
+	KeepOpen      bool `protobuf:"varint,32,opt,name=keep_open,json=keepOpen,proto3" json:"keep_open,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -991,6 +1006,27 @@ func (x *LegOp) GetTerms() *LegTerms {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *LegOp) GetAnnex() []byte {
+	if x != nil {
+		return x.Annex
+	}
+	return nil
+}
+
+func (x *LegOp) GetDataHash() []byte {
+	if x != nil {
+		return x.DataHash
+	}
+	return nil
+}
+
+func (x *LegOp) GetKeepOpen() bool {
+	if x != nil {
+		return x.KeepOpen
+	}
+	return false
 }
 
 // LegTerms is what a leg found when it voted, and relies on until it is resolved.
@@ -1268,8 +1304,9 @@ type FirstAnswer struct {
 	Seq     int64 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
 	Balance int64 `protobuf:"zigzag64,3,opt,name=balance,proto3" json:"balance,omitempty"`
 	Repeat  bool  `protobuf:"varint,4,opt,name=repeat,proto3" json:"repeat,omitempty"`
-	// For a hold that has been placed.
+	// For a hold that is open.
 	ExpiresUnixMilli int64 `protobuf:"varint,5,opt,name=expires_unix_milli,json=expiresUnixMilli,proto3" json:"expires_unix_milli,omitempty"`
+	Held             int64 `protobuf:"varint,30,opt,name=held,proto3" json:"held,omitempty"`
 	// For the repeat of a hold that has ended: its state.
 	HoldEnded     string `protobuf:"bytes,6,opt,name=hold_ended,json=holdEnded,proto3" json:"hold_ended,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1341,6 +1378,13 @@ func (x *FirstAnswer) GetExpiresUnixMilli() int64 {
 	return 0
 }
 
+func (x *FirstAnswer) GetHeld() int64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
 func (x *FirstAnswer) GetHoldEnded() string {
 	if x != nil {
 		return x.HoldEnded
@@ -1364,6 +1408,9 @@ type LedgerCall struct {
 	//	*LedgerCall_Statement
 	//	*LedgerCall_Period
 	//	*LedgerCall_BalanceAt
+	//	*LedgerCall_Find
+	//	*LedgerCall_Holds
+	//	*LedgerCall_FindRef
 	//	*LedgerCall_Books
 	//	*LedgerCall_Rules
 	//	*LedgerCall_Retention
@@ -1500,6 +1547,33 @@ func (x *LedgerCall) GetBalanceAt() int64 {
 	return 0
 }
 
+func (x *LedgerCall) GetFind() *FindCall {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerCall_Find); ok {
+			return x.Find
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCall) GetHolds() *HoldsCall {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerCall_Holds); ok {
+			return x.Holds
+		}
+	}
+	return nil
+}
+
+func (x *LedgerCall) GetFindRef() *NoArguments {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerCall_FindRef); ok {
+			return x.FindRef
+		}
+	}
+	return nil
+}
+
 func (x *LedgerCall) GetBooks() *BooksCall {
 	if x != nil {
 		if x, ok := x.Call.(*LedgerCall_Books); ok {
@@ -1586,6 +1660,19 @@ type LedgerCall_BalanceAt struct {
 	BalanceAt int64 `protobuf:"varint,20,opt,name=balance_at,json=balanceAt,proto3,oneof"`
 }
 
+type LedgerCall_Find struct {
+	Find *FindCall `protobuf:"bytes,30,opt,name=find,proto3,oneof"`
+}
+
+type LedgerCall_Holds struct {
+	Holds *HoldsCall `protobuf:"bytes,32,opt,name=holds,proto3,oneof"`
+}
+
+type LedgerCall_FindRef struct {
+	// It has no account but the key of a reference.
+	FindRef *NoArguments `protobuf:"bytes,31,opt,name=find_ref,json=findRef,proto3,oneof"`
+}
+
 type LedgerCall_Books struct {
 	// It has no account but the key group of the books.
 	Books *BooksCall `protobuf:"bytes,21,opt,name=books,proto3,oneof"`
@@ -1625,6 +1712,12 @@ func (*LedgerCall_Statement) isLedgerCall_Call() {}
 func (*LedgerCall_Period) isLedgerCall_Call() {}
 
 func (*LedgerCall_BalanceAt) isLedgerCall_Call() {}
+
+func (*LedgerCall_Find) isLedgerCall_Call() {}
+
+func (*LedgerCall_Holds) isLedgerCall_Call() {}
+
+func (*LedgerCall_FindRef) isLedgerCall_Call() {}
 
 func (*LedgerCall_Books) isLedgerCall_Call() {}
 
@@ -1676,11 +1769,9 @@ type TransferCall struct {
 	// The first is in LedgerOp.account.
 	Legs []*LegCall `protobuf:"bytes,2,rep,name=legs,proto3" json:"legs,omitempty"`
 	Data []byte     `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
-	// For a capture: the hold's ID, and the position of the leg that it pays for.
-	Hold  []byte `protobuf:"bytes,4,opt,name=hold,proto3" json:"hold,omitempty"`
-	Payer uint32 `protobuf:"varint,5,opt,name=payer,proto3" json:"payer,omitempty"`
 	// As in Post.
-	Effective     int64 `protobuf:"varint,6,opt,name=effective,proto3" json:"effective,omitempty"`
+	Effective     int64          `protobuf:"varint,6,opt,name=effective,proto3" json:"effective,omitempty"`
+	Terms         *TransferTerms `protobuf:"bytes,30,opt,name=terms,proto3" json:"terms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1736,25 +1827,18 @@ func (x *TransferCall) GetData() []byte {
 	return nil
 }
 
-func (x *TransferCall) GetHold() []byte {
-	if x != nil {
-		return x.Hold
-	}
-	return nil
-}
-
-func (x *TransferCall) GetPayer() uint32 {
-	if x != nil {
-		return x.Payer
-	}
-	return 0
-}
-
 func (x *TransferCall) GetEffective() int64 {
 	if x != nil {
 		return x.Effective
 	}
 	return 0
+}
+
+func (x *TransferCall) GetTerms() *TransferTerms {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
 }
 
 type LegCall struct {
@@ -2139,7 +2223,9 @@ type LedgerReply struct {
 	// The stored values of retired entries.
 	Retired [][]byte `protobuf:"bytes,41,rep,name=retired,proto3" json:"retired,omitempty"`
 	// How often the account has been frozen or unfrozen.
-	Turns         int64 `protobuf:"varint,21,opt,name=turns,proto3" json:"turns,omitempty"`
+	Turns         int64          `protobuf:"varint,21,opt,name=turns,proto3" json:"turns,omitempty"`
+	Found         *FoundTransfer `protobuf:"bytes,30,opt,name=found,proto3" json:"found,omitempty"`
+	Holds         *HoldsPage     `protobuf:"bytes,31,opt,name=holds,proto3" json:"holds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2272,6 +2358,20 @@ func (x *LedgerReply) GetTurns() int64 {
 	return 0
 }
 
+func (x *LedgerReply) GetFound() *FoundTransfer {
+	if x != nil {
+		return x.Found
+	}
+	return nil
+}
+
+func (x *LedgerReply) GetHolds() *HoldsPage {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
 // EntryLine is as LedgerEntry, with its date counted from 1970.
 type EntryLine struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2285,6 +2385,7 @@ type EntryLine struct {
 	Capture       bool                   `protobuf:"varint,8,opt,name=capture,proto3" json:"capture,omitempty"`
 	Date          int64                  `protobuf:"varint,9,opt,name=date,proto3" json:"date,omitempty"`
 	Effective     int64                  `protobuf:"varint,10,opt,name=effective,proto3" json:"effective,omitempty"`
+	DataElsewhere bool                   `protobuf:"varint,11,opt,name=data_elsewhere,json=dataElsewhere,proto3" json:"data_elsewhere,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2389,11 +2490,18 @@ func (x *EntryLine) GetEffective() int64 {
 	return 0
 }
 
+func (x *EntryLine) GetDataElsewhere() bool {
+	if x != nil {
+		return x.DataElsewhere
+	}
+	return false
+}
+
 var File_leasekeeper_v1_ledger_op_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\n" +
-	"\x1eleasekeeper/v1/ledger_op.proto\x12\x0eleasekeeper.v1\x1a\x1bleasekeeper/v1/ledger.proto\x1a!leasekeeper/v1/ledger_books.proto\x1a%leasekeeper/v1/ledger_retention.proto\"\x8f\x03\n" +
+	"\x1eleasekeeper/v1/ledger_op.proto\x12\x0eleasekeeper.v1\x1a\x1bleasekeeper/v1/ledger.proto\x1a!leasekeeper/v1/ledger_books.proto\x1a$leasekeeper/v1/ledger_payments.proto\x1a%leasekeeper/v1/ledger_retention.proto\"\x8f\x03\n" +
 	"\bLedgerOp\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12-\n" +
 	"\x05posts\x18\x02 \x01(\v2\x15.leasekeeper.v1.PostsH\x00R\x05posts\x127\n" +
@@ -2415,7 +2523,7 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x05Posts\x12*\n" +
 	"\x05posts\x18\x01 \x03(\v2\x14.leasekeeper.v1.PostR\x05posts\x12.\n" +
 	"\x06upkeep\x18\x02 \x01(\v2\x16.leasekeeper.v1.UpkeepR\x06upkeep\x12'\n" +
-	"\x0fbefore_revision\x18\x03 \x01(\x03R\x0ebeforeRevision\"\xf1\x01\n" +
+	"\x0fbefore_revision\x18\x03 \x01(\x03R\x0ebeforeRevision\"\x8b\x02\n" +
 	"\x04Post\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x12R\x06amount\x12\x12\n" +
@@ -2426,9 +2534,10 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\vhold_millis\x18\x06 \x01(\x03R\n" +
 	"holdMillis\x12\x16\n" +
 	"\x06writer\x18\a \x01(\x06R\x06writer\x12\x1c\n" +
-	"\teffective\x18\b \x01(\x03R\teffectiveB\b\n" +
+	"\teffective\x18\b \x01(\x03R\teffective\x12\x18\n" +
+	"\aadjusts\x18\x1e \x01(\fR\aadjustsB\b\n" +
 	"\x06_floorB\r\n" +
-	"\v_unix_milli\"\xa7\x03\n" +
+	"\v_unix_milli\"\xf7\x03\n" +
 	"\x05LegOp\x12(\n" +
 	"\x04post\x18\x01 \x01(\v2\x14.leasekeeper.v1.PostR\x04post\x12\x1a\n" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12.\n" +
@@ -2444,7 +2553,10 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\arefusal\x18\n" +
 	" \x01(\x0e2\x17.leasekeeper.v1.VerdictR\arefusal\x12\x18\n" +
 	"\astopped\x18\v \x01(\tR\astopped\x12.\n" +
-	"\x05terms\x18\f \x01(\v2\x18.leasekeeper.v1.LegTermsR\x05terms\"\x9d\x01\n" +
+	"\x05terms\x18\f \x01(\v2\x18.leasekeeper.v1.LegTermsR\x05terms\x12\x14\n" +
+	"\x05annex\x18\x1e \x01(\fR\x05annex\x12\x1b\n" +
+	"\tdata_hash\x18\x1f \x01(\fR\bdataHash\x12\x1b\n" +
+	"\tkeep_open\x18  \x01(\bR\bkeepOpen\"\x9d\x01\n" +
 	"\bLegTerms\x12\x19\n" +
 	"\x05floor\x18\x01 \x01(\x12H\x00R\x05floor\x88\x01\x01\x12\x18\n" +
 	"\aholding\x18\x02 \x01(\bR\aholding\x12\x12\n" +
@@ -2468,15 +2580,16 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\aholding\x18\a \x01(\bR\aholding\x12.\n" +
 	"\x05terms\x18\t \x01(\v2\x18.leasekeeper.v1.LegTermsR\x05terms\x12\x16\n" +
 	"\x06writer\x18\n" +
-	" \x01(\x06R\x06writer\"\xd1\x01\n" +
+	" \x01(\x06R\x06writer\"\xe5\x01\n" +
 	"\vFirstAnswer\x121\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x17.leasekeeper.v1.VerdictR\averdict\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x03R\x03seq\x12\x18\n" +
 	"\abalance\x18\x03 \x01(\x12R\abalance\x12\x16\n" +
 	"\x06repeat\x18\x04 \x01(\bR\x06repeat\x12,\n" +
-	"\x12expires_unix_milli\x18\x05 \x01(\x03R\x10expiresUnixMilli\x12\x1d\n" +
+	"\x12expires_unix_milli\x18\x05 \x01(\x03R\x10expiresUnixMilli\x12\x12\n" +
+	"\x04held\x18\x1e \x01(\x03R\x04held\x12\x1d\n" +
 	"\n" +
-	"hold_ended\x18\x06 \x01(\tR\tholdEnded\"\xa7\x05\n" +
+	"hold_ended\x18\x06 \x01(\tR\tholdEnded\"\xc4\x06\n" +
 	"\n" +
 	"LedgerCall\x12:\n" +
 	"\btransfer\x18\x01 \x01(\v2\x1c.leasekeeper.v1.TransferCallH\x00R\btransfer\x12\x14\n" +
@@ -2489,20 +2602,22 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\tstatement\x18\b \x01(\v2\x1d.leasekeeper.v1.StatementCallH\x00R\tstatement\x124\n" +
 	"\x06period\x18\t \x01(\v2\x1a.leasekeeper.v1.PeriodCallH\x00R\x06period\x12\x1f\n" +
 	"\n" +
-	"balance_at\x18\x14 \x01(\x03H\x00R\tbalanceAt\x121\n" +
+	"balance_at\x18\x14 \x01(\x03H\x00R\tbalanceAt\x12.\n" +
+	"\x04find\x18\x1e \x01(\v2\x18.leasekeeper.v1.FindCallH\x00R\x04find\x121\n" +
+	"\x05holds\x18  \x01(\v2\x19.leasekeeper.v1.HoldsCallH\x00R\x05holds\x128\n" +
+	"\bfind_ref\x18\x1f \x01(\v2\x1b.leasekeeper.v1.NoArgumentsH\x00R\afindRef\x121\n" +
 	"\x05books\x18\x15 \x01(\v2\x19.leasekeeper.v1.BooksCallH\x00R\x05books\x121\n" +
 	"\x05rules\x18\x16 \x01(\v2\x19.leasekeeper.v1.RulesCallH\x00R\x05rules\x12=\n" +
 	"\tretention\x18( \x01(\v2\x1d.leasekeeper.v1.RetentionCallH\x00R\tretention\x127\n" +
 	"\aretired\x18) \x01(\v2\x1b.leasekeeper.v1.RetiredCallH\x00R\aretiredB\x06\n" +
 	"\x04call\"\r\n" +
-	"\vNoArguments\"\xa7\x01\n" +
+	"\vNoArguments\"\xbe\x01\n" +
 	"\fTransferCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12+\n" +
 	"\x04legs\x18\x02 \x03(\v2\x17.leasekeeper.v1.LegCallR\x04legs\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\x12\x12\n" +
-	"\x04hold\x18\x04 \x01(\fR\x04hold\x12\x14\n" +
-	"\x05payer\x18\x05 \x01(\rR\x05payer\x12\x1c\n" +
-	"\teffective\x18\x06 \x01(\x03R\teffective\"\x91\x01\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\x12\x1c\n" +
+	"\teffective\x18\x06 \x01(\x03R\teffective\x123\n" +
+	"\x05terms\x18\x1e \x01(\v2\x1d.leasekeeper.v1.TransferTermsR\x05termsJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\"\x91\x01\n" +
 	"\aLegCall\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\fR\aaccount\x12\x16\n" +
 	"\x06amount\x18\x02 \x01(\x12R\x06amount\x12\x19\n" +
@@ -2527,7 +2642,7 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\n" +
 	"PeriodCall\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
-	"\x02to\x18\x02 \x01(\x03R\x02to\"\xaf\x04\n" +
+	"\x02to\x18\x02 \x01(\x03R\x02to\"\x95\x05\n" +
 	"\vLedgerReply\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\tR\afailure\x12!\n" +
 	"\ffailure_bits\x18\x02 \x01(\rR\vfailureBits\x127\n" +
@@ -2543,7 +2658,9 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x05books\x18\x14 \x01(\v2\x1a.leasekeeper.v1.BooksTermsR\x05books\x127\n" +
 	"\tretention\x18( \x01(\v2\x19.leasekeeper.v1.RetentionR\tretention\x12\x18\n" +
 	"\aretired\x18) \x03(\fR\aretired\x12\x14\n" +
-	"\x05turns\x18\x15 \x01(\x03R\x05turns\"\x8e\x02\n" +
+	"\x05turns\x18\x15 \x01(\x03R\x05turns\x123\n" +
+	"\x05found\x18\x1e \x01(\v2\x1d.leasekeeper.v1.FoundTransferR\x05found\x12/\n" +
+	"\x05holds\x18\x1f \x01(\v2\x19.leasekeeper.v1.HoldsPageR\x05holds\"\xb5\x02\n" +
 	"\tEntryLine\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x03R\x03seq\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x16\n" +
@@ -2556,7 +2673,8 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\acapture\x18\b \x01(\bR\acapture\x12\x12\n" +
 	"\x04date\x18\t \x01(\x03R\x04date\x12\x1c\n" +
 	"\teffective\x18\n" +
-	" \x01(\x03R\teffectiveB\r\n" +
+	" \x01(\x03R\teffective\x12%\n" +
+	"\x0edata_elsewhere\x18\v \x01(\bR\rdataElsewhereB\r\n" +
 	"\v_unix_milli*Z\n" +
 	"\rLedgerSupport\x12\x17\n" +
 	"\x13LEDGER_SUPPORT_NONE\x10\x00\x12\x16\n" +
@@ -2642,13 +2760,18 @@ var file_leasekeeper_v1_ledger_op_proto_goTypes = []any{
 	(*PeriodCall)(nil),    // 24: leasekeeper.v1.PeriodCall
 	(*LedgerReply)(nil),   // 25: leasekeeper.v1.LedgerReply
 	(*EntryLine)(nil),     // 26: leasekeeper.v1.EntryLine
-	(*BooksCall)(nil),     // 27: leasekeeper.v1.BooksCall
-	(*RulesCall)(nil),     // 28: leasekeeper.v1.RulesCall
-	(*RetentionCall)(nil), // 29: leasekeeper.v1.RetentionCall
-	(*RetiredCall)(nil),   // 30: leasekeeper.v1.RetiredCall
-	(*Account)(nil),       // 31: leasekeeper.v1.Account
-	(*BooksTerms)(nil),    // 32: leasekeeper.v1.BooksTerms
-	(*Retention)(nil),     // 33: leasekeeper.v1.Retention
+	(*FindCall)(nil),      // 27: leasekeeper.v1.FindCall
+	(*HoldsCall)(nil),     // 28: leasekeeper.v1.HoldsCall
+	(*BooksCall)(nil),     // 29: leasekeeper.v1.BooksCall
+	(*RulesCall)(nil),     // 30: leasekeeper.v1.RulesCall
+	(*RetentionCall)(nil), // 31: leasekeeper.v1.RetentionCall
+	(*RetiredCall)(nil),   // 32: leasekeeper.v1.RetiredCall
+	(*TransferTerms)(nil), // 33: leasekeeper.v1.TransferTerms
+	(*Account)(nil),       // 34: leasekeeper.v1.Account
+	(*BooksTerms)(nil),    // 35: leasekeeper.v1.BooksTerms
+	(*Retention)(nil),     // 36: leasekeeper.v1.Retention
+	(*FoundTransfer)(nil), // 37: leasekeeper.v1.FoundTransfer
+	(*HoldsPage)(nil),     // 38: leasekeeper.v1.HoldsPage
 }
 var file_leasekeeper_v1_ledger_op_proto_depIdxs = []int32{
 	9,  // 0: leasekeeper.v1.LedgerOp.posts:type_name -> leasekeeper.v1.Posts
@@ -2675,25 +2798,31 @@ var file_leasekeeper_v1_ledger_op_proto_depIdxs = []int32{
 	21, // 21: leasekeeper.v1.LedgerCall.older:type_name -> leasekeeper.v1.OlderCall
 	22, // 22: leasekeeper.v1.LedgerCall.statement:type_name -> leasekeeper.v1.StatementCall
 	24, // 23: leasekeeper.v1.LedgerCall.period:type_name -> leasekeeper.v1.PeriodCall
-	27, // 24: leasekeeper.v1.LedgerCall.books:type_name -> leasekeeper.v1.BooksCall
-	28, // 25: leasekeeper.v1.LedgerCall.rules:type_name -> leasekeeper.v1.RulesCall
-	29, // 26: leasekeeper.v1.LedgerCall.retention:type_name -> leasekeeper.v1.RetentionCall
-	30, // 27: leasekeeper.v1.LedgerCall.retired:type_name -> leasekeeper.v1.RetiredCall
-	19, // 28: leasekeeper.v1.TransferCall.legs:type_name -> leasekeeper.v1.LegCall
-	20, // 29: leasekeeper.v1.LegCall.hint:type_name -> leasekeeper.v1.AccountHint
-	23, // 30: leasekeeper.v1.StatementCall.after:type_name -> leasekeeper.v1.Bookmark
-	15, // 31: leasekeeper.v1.LedgerReply.receipts:type_name -> leasekeeper.v1.FirstAnswer
-	20, // 32: leasekeeper.v1.LedgerReply.hints:type_name -> leasekeeper.v1.AccountHint
-	31, // 33: leasekeeper.v1.LedgerReply.account:type_name -> leasekeeper.v1.Account
-	26, // 34: leasekeeper.v1.LedgerReply.entries:type_name -> leasekeeper.v1.EntryLine
-	23, // 35: leasekeeper.v1.LedgerReply.bookmark:type_name -> leasekeeper.v1.Bookmark
-	32, // 36: leasekeeper.v1.LedgerReply.books:type_name -> leasekeeper.v1.BooksTerms
-	33, // 37: leasekeeper.v1.LedgerReply.retention:type_name -> leasekeeper.v1.Retention
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	27, // 24: leasekeeper.v1.LedgerCall.find:type_name -> leasekeeper.v1.FindCall
+	28, // 25: leasekeeper.v1.LedgerCall.holds:type_name -> leasekeeper.v1.HoldsCall
+	17, // 26: leasekeeper.v1.LedgerCall.find_ref:type_name -> leasekeeper.v1.NoArguments
+	29, // 27: leasekeeper.v1.LedgerCall.books:type_name -> leasekeeper.v1.BooksCall
+	30, // 28: leasekeeper.v1.LedgerCall.rules:type_name -> leasekeeper.v1.RulesCall
+	31, // 29: leasekeeper.v1.LedgerCall.retention:type_name -> leasekeeper.v1.RetentionCall
+	32, // 30: leasekeeper.v1.LedgerCall.retired:type_name -> leasekeeper.v1.RetiredCall
+	19, // 31: leasekeeper.v1.TransferCall.legs:type_name -> leasekeeper.v1.LegCall
+	33, // 32: leasekeeper.v1.TransferCall.terms:type_name -> leasekeeper.v1.TransferTerms
+	20, // 33: leasekeeper.v1.LegCall.hint:type_name -> leasekeeper.v1.AccountHint
+	23, // 34: leasekeeper.v1.StatementCall.after:type_name -> leasekeeper.v1.Bookmark
+	15, // 35: leasekeeper.v1.LedgerReply.receipts:type_name -> leasekeeper.v1.FirstAnswer
+	20, // 36: leasekeeper.v1.LedgerReply.hints:type_name -> leasekeeper.v1.AccountHint
+	34, // 37: leasekeeper.v1.LedgerReply.account:type_name -> leasekeeper.v1.Account
+	26, // 38: leasekeeper.v1.LedgerReply.entries:type_name -> leasekeeper.v1.EntryLine
+	23, // 39: leasekeeper.v1.LedgerReply.bookmark:type_name -> leasekeeper.v1.Bookmark
+	35, // 40: leasekeeper.v1.LedgerReply.books:type_name -> leasekeeper.v1.BooksTerms
+	36, // 41: leasekeeper.v1.LedgerReply.retention:type_name -> leasekeeper.v1.Retention
+	37, // 42: leasekeeper.v1.LedgerReply.found:type_name -> leasekeeper.v1.FoundTransfer
+	38, // 43: leasekeeper.v1.LedgerReply.holds:type_name -> leasekeeper.v1.HoldsPage
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_ledger_op_proto_init() }
@@ -2703,6 +2832,7 @@ func file_leasekeeper_v1_ledger_op_proto_init() {
 	}
 	file_leasekeeper_v1_ledger_proto_init()
 	file_leasekeeper_v1_ledger_books_proto_init()
+	file_leasekeeper_v1_ledger_payments_proto_init()
 	file_leasekeeper_v1_ledger_retention_proto_init()
 	file_leasekeeper_v1_ledger_op_proto_msgTypes[0].OneofWrappers = []any{
 		(*LedgerOp_Posts)(nil),
@@ -2725,6 +2855,9 @@ func file_leasekeeper_v1_ledger_op_proto_init() {
 		(*LedgerCall_Statement)(nil),
 		(*LedgerCall_Period)(nil),
 		(*LedgerCall_BalanceAt)(nil),
+		(*LedgerCall_Find)(nil),
+		(*LedgerCall_Holds)(nil),
+		(*LedgerCall_FindRef)(nil),
 		(*LedgerCall_Books)(nil),
 		(*LedgerCall_Rules)(nil),
 		(*LedgerCall_Retention)(nil),

@@ -26,6 +26,9 @@ var (
 
 const currencyKey = account.CurrencyKey
 
+// closedKey only tells feeds of the closing. The head cannot, since archiving goes on writing that.
+const closedKey = "}/closed"
+
 const closedMark = account.ClosedMark
 
 func (h head) exists() bool { return h.created != 0 }
@@ -121,6 +124,10 @@ func (l *Ledger) Close(ctx context.Context, m Merchant) (Account, error) {
 	closing := client.Batch{
 		If:   []client.Condition{client.Exists(string(head)), head.field(balanceField).Is(client.Equal, 0), m.keys().funds(heldField).Is(client.Equal, 0)},
 		Then: []client.Op{head.field(writtenField).Raise(closedMark)},
+	}
+	if l.typed() {
+		mark := client.Batch{If: []client.Condition{head.field(writtenField).Is(client.Less, closedMark)}, Then: []client.Op{client.Put(m.keys().of(closedKey), nil)}}
+		closing.Then = append([]client.Op{client.Nested(mark)}, closing.Then...)
 	}
 	a, err := l.changeAccount(ctx, m, closing)
 	if err == nil && a.Held > 0 && a.Balance == 0 {

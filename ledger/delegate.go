@@ -23,12 +23,10 @@ func (l *Ledger) call(ctx context.Context, m Merchant, call *api.LedgerCall) (*a
 	return found.GetReply(), result, err
 }
 
-// delegateTransfer is Capture of payer's hold, or else Transfer. The call goes to the first leg's holder.
-func (l *Ledger) delegateTransfer(ctx context.Context, t Transfer, payer int, holdID string) ([]Receipt, error) {
-	if err := t.Check(); err != nil {
-		return nil, err
-	}
-	call := &api.TransferCall{Id: []byte(t.ID), Data: t.Data, Hold: []byte(holdID), Payer: uint32(payer), Effective: int64(t.Effective), Legs: make([]*api.LegCall, len(t.Legs))}
+// delegateTransfer sends an order that has been checked to the first leg's holder.
+func (l *Ledger) delegateTransfer(ctx context.Context, o paymentOrder) ([]Receipt, error) {
+	t := o.Transfer
+	call := &api.TransferCall{Id: []byte(t.ID), Data: t.Data, Terms: o.terms(), Effective: int64(t.Effective), Legs: make([]*api.LegCall, len(t.Legs))}
 	for i, leg := range t.Legs {
 		if err := leg.Merchant.check(); err != nil {
 			return nil, err
@@ -143,7 +141,7 @@ func bookmarkOf(b *api.Bookmark) Bookmark {
 }
 
 func (e DatedEntry) proto() *api.EntryLine {
-	line := &api.EntryLine{Seq: e.Seq, Id: []byte(e.ID), Amount: e.Amount, Balance: e.Balance, Data: e.Data, Transfer: e.Transfer, Capture: e.Capture, Date: int64(e.Date), Effective: int64(e.Effective)}
+	line := &api.EntryLine{Seq: e.Seq, Id: []byte(e.ID), Amount: e.Amount, Balance: e.Balance, Data: e.Data, Transfer: e.Transfer, Capture: e.Capture, Date: int64(e.Date), Effective: int64(e.Effective), DataElsewhere: e.DataElsewhere}
 	if !e.Time.IsZero() {
 		line.UnixMilli = new(e.Time.UnixMilli())
 	}
@@ -151,7 +149,7 @@ func (e DatedEntry) proto() *api.EntryLine {
 }
 
 func entryOf(line *api.EntryLine) DatedEntry {
-	e := Entry{Seq: line.Seq, ID: string(line.Id), Amount: line.Amount, Balance: line.Balance, Data: line.Data, Transfer: line.Transfer, Capture: line.Capture, Effective: Date(line.Effective)}
+	e := Entry{Seq: line.Seq, ID: string(line.Id), Amount: line.Amount, Balance: line.Balance, Data: line.Data, Transfer: line.Transfer, Capture: line.Capture, Effective: Date(line.Effective), DataElsewhere: line.DataElsewhere}
 	if e.Data == nil {
 		e.Data = []byte{} // An entry with no data has an empty slice, wherever it comes from.
 	}
@@ -165,15 +163,14 @@ func entryOf(line *api.EntryLine) DatedEntry {
 var errorBits = [...]error{
 	ErrDeclined, ErrConflict, ErrClosed, ErrHoldEnded, ErrPeriodClosed, ErrNotFound, ErrNoHold, ErrNoAccount, ErrNotEmpty, ErrCurrency, ErrRewritten, ErrInvalid,
 	client.ErrInvalid, client.ErrOverflow, client.ErrOutcomeUnknown, client.ErrUnavailable, client.ErrOverloaded, client.ErrDiskFull, client.ErrKeysLost,
-	client.ErrDenied, ErrFrozen, ErrColdUnavailable,
+	client.ErrDenied, ErrFrozen, ErrColdUnavailable, ErrExceedsOriginal,
 }
 
-const (
-	// finalBits are those of the errors that every copy of a call gets.
-	finalBits = 1<<5 - 1
-	// damageBit is for a DamageError.
-	damageBit = 1 << 31
-)
+// finalBits are those of the errors that every copy of a call gets.
+var finalBits = bitsOf(errors.Join(ErrDeclined, ErrConflict, ErrClosed, ErrHoldEnded, ErrPeriodClosed, ErrExceedsOriginal))
+
+// damageBit is for a DamageError.
+const damageBit = 1 << 31
 
 func bitsOf(err error) (bits uint32) {
 	for i, known := range errorBits {

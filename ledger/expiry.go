@@ -16,8 +16,8 @@ import (
 // no caller's clock decides anything, and no answer is undone if the store's clock steps back.
 
 const (
-	// expiredPerBatch holds take 9 of a batch's 1,024 operations each.
-	expiredPerBatch = 100
+	// expiredPerBatch holds take 13 of a batch's 1,024 operations each.
+	expiredPerBatch = 75
 	// expiredPerRead is how many are read at a time, and ended by batches that are in flight together.
 	expiredPerRead = 2000
 	// clockAllowance is how far the caller's clock may be behind the store's before that costs a second read.
@@ -61,13 +61,18 @@ func (e *expiredHolds) take(results []*client.OpResult) (holds []storedHold, _ e
 		case err != nil:
 			return nil, err
 		case h.expires >= e.storeTime:
-		case slices.Contains(page.PendingPuts.GetPositions(), uint32(i)):
+		case isPending(page, i):
 			e.capturing = append(e.capturing, h)
 		default:
 			holds = append(holds, h)
 		}
 	}
 	return holds, nil
+}
+
+// isPending reports whether an unfinished capture will change the key at a position of a scan.
+func isPending(scan *client.OpResult, position int) bool {
+	return slices.Contains(scan.PendingPuts.GetPositions(), uint32(position))
 }
 
 // rewind goes back to the first page. It keeps storeTime, so holds that go on expiring cannot keep a call from ending.
@@ -139,37 +144,56 @@ func (l *Ledger) expirePage(ctx context.Context, m Merchant, holds []storedHold)
 	return true, l.expire(ctx, m, holds)
 }
 
-// expire records the end of holds whose time has passed, unless they have ended already.
+// expire records the end of holds whose time has passed, unless they have ended already, or were extended in time.
 func (l *Ledger) expire(ctx context.Context, m Merchant, holds []storedHold) error {
-	k, writes := m.keys(), l.together()
+	writes := l.together()
 	for some := range slices.Chunk(holds, expiredPerBatch) {
-		var ends []client.Op
-		for _, h := range some {
-			if h.amount == 0 {
-				ends = append(ends, k.deleteHold(h)...) // It has been captured.
-			} else {
-				ends = append(ends, k.endHold(h, HoldExpired)...)
+		writes.Go(func() (err error) {
+			// Only calls that began before its time can change a hold, so this ends.
+			for len(some) > 0 && err == nil {
+				some, err = l.expireAsRead(ctx, m, some)
 			}
-		}
-		writes.Go(func() error {
-			_, err := l.kv.Do(ctx, client.Batch{Then: ends})
 			return err
 		})
 	}
 	return writes.Wait()
 }
 
+// expireAsRead is expire for one batch. It returns the holds that it has left, since their amounts have changed.
+func (l *Ledger) expireAsRead(ctx context.Context, m Merchant, holds []storedHold) (changed []storedHold, _ error) {
+	var ends []client.Op
+	for _, h := range holds {
+		ends = append(ends, m.keys().endHold(h, HoldExpired)...)
+	}
+	result, err := l.kv.Do(ctx, client.Batch{Then: ends})
+	for i := 0; i < len(holds) && err == nil; i++ {
+		if deletion := result.Ops[2*i+1].Batch; !deletion.Succeeded {
+			var now storedHold
+			if now, err = m.parseHold(holds[i].id, deletion.Results[0]); now.expires == holds[i].expires && now.amount > 0 {
+				changed = append(changed, now)
+			}
+		}
+	}
+	return changed, err
+}
+
 // unexpiredHold reads one hold, and ends it if it has expired.
 func (l *Ledger) unexpiredHold(ctx context.Context, m Merchant, id string) (storedHold, error) {
-	found, err := l.readUnlessDamaged(ctx, m, client.GetWithClock(m.keys().id(openHolds, id)))
-	if err != nil {
-		return storedHold{}, err
+	for range postAttempts {
+		found, err := l.readUnlessDamaged(ctx, m, client.GetWithClock(m.keys().id(openHolds, id)))
+		if err != nil {
+			return storedHold{}, err
+		}
+		h, err := m.parseHold(id, found[0])
+		if err != nil || h.amount == 0 || h.expires >= found[0].Number {
+			return h, err
+		}
+		// The read may have missed an extension that was still being replicated, so it is made again.
+		if err := l.expire(ctx, m, []storedHold{h}); err != nil {
+			return storedHold{}, err
+		}
 	}
-	h, err := m.parseHold(id, found[0])
-	if err != nil || h.amount == 0 || h.expires >= found[0].Number {
-		return h, err
-	}
-	return storedHold{id: id}, l.expire(ctx, m, []storedHold{h})
+	return storedHold{}, m.holdKeptChanging(id)
 }
 
 // unexpired is a condition of each capture. It already fails in the hold's last millisecond, which is over by the next attempt.

@@ -24,6 +24,8 @@ type FeedEntry struct {
 // FeedEvent has exactly one of its fields set.
 type FeedEvent struct {
 	Entry *FeedEntry
+	// Event is set only by FeedWithEvents.
+	Event *AccountEvent
 	Mark  *client.Mark
 	// Damage reports that something other than a ledger has written an entry's key. The feed goes
 	// on, since every consumer would otherwise be stuck there for good.
@@ -44,19 +46,33 @@ func (l *Ledger) Feed(ctx context.Context, prefix string, opts client.FeedOption
 	return FeedFrom(ctx, l.feeder, prefix, opts)
 }
 
+// FeedWithEvents is Feed, and also yields the changes that make no entry. Marks cover those as they do entries.
+func (l *Ledger) FeedWithEvents(ctx context.Context, prefix string, opts client.FeedOptions) iter.Seq2[FeedEvent, error] {
+	return FeedWithEventsFrom(ctx, l.feeder, prefix, opts)
+}
+
 // FeedFrom is Ledger.Feed for a caller that has only a source of changes.
 func FeedFrom(ctx context.Context, feeder client.Feeder, prefix string, opts client.FeedOptions) iter.Seq2[FeedEvent, error] {
-	return feedOf(ctx, feeder, prefix, opts, func(m Merchant, entry *client.KeyValue) bool {
+	return feedOf(ctx, feeder, prefix, opts, shownUnder(prefix), false)
+}
+
+// FeedWithEventsFrom is FeedFrom for Ledger.FeedWithEvents.
+func FeedWithEventsFrom(ctx context.Context, feeder client.Feeder, prefix string, opts client.FeedOptions) iter.Seq2[FeedEvent, error] {
+	return feedOf(ctx, feeder, prefix, opts, shownUnder(prefix), true)
+}
+
+func shownUnder(prefix string) func(Merchant, *client.KeyValue) bool {
+	return func(m Merchant, entry *client.KeyValue) bool {
 		if m.showsUnder(prefix) {
 			return true
 		}
 		e, _ := m.parseEntry(entry)
 		return e.Transfer != "" // The workload makes none, and a change does not show its account's currency.
-	})
+	}
 }
 
 // feedOf is FeedFrom for the entries that are wanted.
-func feedOf(ctx context.Context, feeder client.Feeder, prefix string, opts client.FeedOptions, wanted func(Merchant, *client.KeyValue) bool) iter.Seq2[FeedEvent, error] {
+func feedOf(ctx context.Context, feeder client.Feeder, prefix string, opts client.FeedOptions, wanted func(Merchant, *client.KeyValue) bool, withEvents bool) iter.Seq2[FeedEvent, error] {
 	return func(yield func(FeedEvent, error) bool) {
 		if feeder == nil {
 			yield(FeedEvent{}, fmt.Errorf("%w: the ledger's client has no feeds", ErrInvalid))
@@ -70,6 +86,13 @@ func feedOf(ctx context.Context, feeder client.Feeder, prefix string, opts clien
 			// operator puts back were posted long ago.
 			if event.Change.GetBeforeStart() || event.Change.GetLostKeysChanged() {
 				continue
+			}
+			if withEvents && event.Change != nil {
+				for _, e := range eventsIn(event.Change) {
+					if e.Merchant.showsUnder(prefix) && !yield(FeedEvent{Event: e}, nil) {
+						return
+					}
+				}
 			}
 			for _, kv := range event.Change.GetPuts() {
 				if m, isEntry := ownerOfLiveEntry(kv.Key); isEntry && wanted(m, kv) && !yield(m.posted(kv, event.Change, prefix), nil) {

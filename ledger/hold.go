@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,24 +51,24 @@ const (
 	HoldExpired  HoldState = "expired"
 )
 
-// HoldReceipt is the result of placing a hold.
+// HoldReceipt is the result of placing or changing a hold.
 type HoldReceipt struct {
 	// State is HoldOpen, unless this is a repeat.
 	State HoldState
-	// Expires is by the store's clock. It is zero once the hold has ended.
+	// Held is what the hold still reserves, and Expires is by the store's clock. Both are zero once it has ended.
+	Held    int64
 	Expires time.Time
-	// Repeat is set if an earlier call placed the hold.
+	// Repeat is set if an earlier call placed or changed the hold.
 	Repeat bool
 }
 
 // Hold reserves money in m's account, which must be open and have a currency. That makes no entry and leaves the balance
 // as it is, but lowers what is available, to which every floor applies. As for Post, the first answer for an ID is final.
 func (l *Ledger) Hold(ctx context.Context, m Merchant, h Hold) (HoldReceipt, error) {
-	switch {
-	case h.Amount <= 0:
+	if h.Amount <= 0 {
 		return HoldReceipt{}, fmt.Errorf("%w: a hold's amount is above zero, not %d", ErrInvalid, h.Amount)
-	case h.For < time.Millisecond || h.For > MaxHoldTime:
-		return HoldReceipt{}, fmt.Errorf("%w: a hold lasts from 1 ms to %d days, not %v", ErrInvalid, MaxHoldTime/oneDay, h.For)
+	} else if err := checkHoldTime(h.For); err != nil {
+		return HoldReceipt{}, err
 	}
 	a, err := m.newAttempt(Posting{ID: h.ID, Amount: -h.Amount, Floor: h.Floor}, l.now())
 	if err != nil {
@@ -95,8 +94,15 @@ func (l *Ledger) Hold(ctx context.Context, m Merchant, h Hold) (HoldReceipt, err
 	case a.refusal != "" || !verdict.Batch.Succeeded:
 		return HoldReceipt{}, a.refusal.err()
 	default:
-		return HoldReceipt{State: HoldOpen, Expires: time.UnixMilli(verdict.Batch.Results[addHoldTime].Number).UTC()}, nil
+		return HoldReceipt{State: HoldOpen, Held: h.Amount, Expires: time.UnixMilli(verdict.Batch.Results[addHoldTime].Number).UTC()}, nil
 	}
+}
+
+func checkHoldTime(lasts time.Duration) error {
+	if lasts < time.Millisecond || lasts > MaxHoldTime {
+		return fmt.Errorf("%w: a hold lasts from 1 ms to %d days, not %v", ErrInvalid, MaxHoldTime/oneDay, lasts)
+	}
+	return nil
 }
 
 func (m Merchant) tooManyHolds() error {
@@ -117,16 +123,21 @@ func (l *Ledger) repeatHold(ctx context.Context, m Merchant, h Hold, kv *client.
 	case record.content != holdDigest(h.Amount, HoldOpen):
 		return HoldReceipt{}, errOtherHold
 	}
-	switch stored, state, err := l.findHold(ctx, m, h.ID); {
+	return l.repeatedHold(ctx, m, h.ID)
+}
+
+// repeatedHold returns the present state of a hold that is on record as placed.
+func (l *Ledger) repeatedHold(ctx context.Context, m Merchant, id string) (HoldReceipt, error) {
+	switch stored, state, err := l.findHold(ctx, m, id); {
 	case errors.Is(err, ErrNoHold), state == holdDeclined:
 		// Release 0.3 brought such records back from the archive.
-		return HoldReceipt{}, m.damaged("a recovery has lost hold %q, but not the record of its ID: place it under a new ID", h.ID)
+		return HoldReceipt{}, m.damaged("a recovery has lost hold %q, but not the record of its ID: place it under a new ID", id)
 	case err != nil:
 		return HoldReceipt{}, err
 	case state != HoldOpen:
 		return HoldReceipt{State: state, Repeat: true}, nil
 	default:
-		return HoldReceipt{State: state, Expires: time.UnixMilli(stored.expires).UTC(), Repeat: true}, nil
+		return HoldReceipt{State: state, Held: stored.amount, Expires: time.UnixMilli(stored.expires).UTC(), Repeat: true}, nil
 	}
 }
 
@@ -134,30 +145,39 @@ func (l *Ledger) repeatHold(ctx context.Context, m Merchant, h Hold, kv *client.
 // frees the rest. If the hold was declined, has been voided, has expired or has had another capture, it fails with ErrHoldEnded.
 // That leaves t.ID free, so Transfer can still make the payment, as it must if a recovery has lost the capture.
 func (l *Ledger) Capture(ctx context.Context, m Merchant, holdID string, t Transfer) ([]Receipt, error) {
-	return l.capture(ctx, m, holdID, t, caller{now: l.now()})
+	return l.capture(ctx, m, paymentOrder{Transfer: t, hold: holdID})
 }
 
-func (l *Ledger) capture(ctx context.Context, m Merchant, holdID string, t Transfer, by caller) ([]Receipt, error) {
-	if err := cmp.Or(m.checkID(holdID), l.checkEffective(ctx, t.Effective)); err != nil {
-		return nil, err
+// CapturePart is Capture, but leaves the rest held for further captures. The hold ends once nothing is left.
+// A leg of more than is left gets ErrInvalid. A repeat must be a CapturePart too.
+func (l *Ledger) CapturePart(ctx context.Context, m Merchant, holdID string, t Transfer) ([]Receipt, error) {
+	return l.capture(ctx, m, paymentOrder{Transfer: t, hold: holdID, keepOpen: true})
+}
+
+// capture finds the payer of o, whose hold is m's.
+func (l *Ledger) capture(ctx context.Context, m Merchant, o paymentOrder) ([]Receipt, error) {
+	if o.payer = slices.IndexFunc(o.Legs, func(leg Leg) bool { return leg.Merchant == m }); o.payer < 0 || o.hold == "" {
+		return nil, m.checkCapture(o.hold, 0)
 	}
-	payer := slices.IndexFunc(t.Legs, func(leg Leg) bool { return leg.Merchant == m })
-	if payer < 0 || t.Legs[payer].Amount >= 0 {
-		return nil, fmt.Errorf("%w: a capture needs a leg with a negative amount for %s, which has the hold", ErrInvalid, m.Name())
+	return l.pay(ctx, o)
+}
+
+// checkCapture takes the amount of m's leg.
+func (m Merchant) checkCapture(holdID string, amount int64) error {
+	if err := m.checkID(holdID); err != nil || amount < 0 {
+		return err
 	}
-	if l.delegates() {
-		return l.delegateTransfer(ctx, t, payer, holdID)
-	}
-	s, err := l.newSettlement(t, m.keys().id(openHolds, holdID), by)
-	if err != nil {
-		return nil, err
-	}
-	held := &storedHold{id: holdID}
-	s.legs[payer].capturing = held
+	return fmt.Errorf("%w: a capture needs a leg with a negative amount for %s, which has the hold", ErrInvalid, m.Name())
+}
+
+// capture is run for an order that has a hold.
+func (s *settlement) capture(ctx context.Context) ([]Receipt, error) {
+	payer, held := s.legs[s.order.payer], &storedHold{id: s.order.hold}
+	payer.capturing = held
 	receipts, err := s.run(ctx, !s.typed || !s.guessCurrencies())
-	if err == nil && receipts[payer].Repeat && held.amount > 0 {
+	if err == nil && receipts[s.order.payer].Repeat && held.amount > 0 && !s.order.keepOpen {
 		// A restore of part of the account may have brought the hold back without its end, and it would pay again.
-		_, err = l.kv.Do(ctx, client.Batch{Then: m.keys().endHold(*held, HoldCaptured)})
+		_, err = s.l.kv.Do(ctx, client.Batch{Then: payer.endHold(*held, HoldCaptured)})
 	}
 	if err != nil {
 		return nil, err
@@ -175,18 +195,22 @@ func (l *Ledger) Void(ctx context.Context, m Merchant, holdID string) error {
 		_, _, err := l.call(ctx, m, &api.LedgerCall{Call: &api.LedgerCall_Void{Void: []byte(holdID)}})
 		return err
 	}
-	stored, state, err := l.findHold(ctx, m, holdID)
-	if err == nil && state == HoldOpen {
-		var result client.Result
-		if result, err = l.kv.Do(ctx, client.Batch{Then: m.keys().endHold(stored, HoldVoided)}); err != nil || result.Ops[0].Batch.Succeeded {
+	for range postAttempts {
+		stored, state, err := l.findHold(ctx, m, holdID)
+		if err != nil || state == HoldVoided {
+			return err
+		} else if state != HoldOpen {
+			return m.holdEnded(holdID, state)
+		}
+		if result, err := l.kv.Do(ctx, client.Batch{Then: m.keys().endHold(stored, HoldVoided)}); err != nil || result.Ops[0].Batch.Succeeded {
 			return err
 		}
-		state, err = l.endOfHold(ctx, m, holdID)
 	}
-	if err != nil || state == HoldVoided {
-		return err
-	}
-	return m.holdEnded(holdID, state)
+	return m.holdKeptChanging(holdID)
+}
+
+func (m Merchant) holdKeptChanging(id string) error {
+	return fmt.Errorf("%w: hold %q of %s kept changing during one call", client.ErrOverloaded, id, m.Name())
 }
 
 func (m Merchant) holdEnded(id string, state HoldState) error {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strconv"
 	"time"
 
@@ -13,8 +12,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
-// An open hold has two keys. Capture, void and expiry each end it on condition that the first still
-// has its amount, so exactly one of them does.
+// An open hold has two keys. Capture, void and expiry each end it on condition that the first is
+// as they have read it, so exactly one of them does.
 const (
 	openHolds = account.OpenHolds
 	dueHolds  = account.DueHolds
@@ -92,10 +91,21 @@ func (k keys) deleteHold(h storedHold) []client.Op {
 	return []client.Op{client.Delete(k.id(openHolds, h.id)), client.Delete(k.due(h.expires, h.id))}
 }
 
-// endHold returns operations that delete a hold. The first frees all of it, on condition that it is open.
+// endHold returns two operations. The first frees all of a hold, on condition that it is open and as it was read.
+// The second deletes a hold that reserves nothing, and otherwise gets it.
 func (k keys) endHold(h storedHold, end HoldState) []client.Op {
-	free := client.Batch{If: []client.Condition{k.stillOpen(h)}, Then: append(k.release(h, end), k.funds(availableField).Add(h.amount))}
-	return slices.Concat([]client.Op{client.Nested(free)}, k.deleteHold(h))
+	amount, expires := k.hold(h.id, holdAmountField), k.hold(h.id, holdExpiresField)
+	// A restore of part of the account can leave a key that is due at another time than its hold.
+	stray := client.Batch{If: []client.Condition{expires.Is(client.NotEqual, h.expires)}, Then: []client.Op{client.Delete(k.due(h.expires, h.id))}}
+	return []client.Op{
+		client.Nested(client.Batch{
+			If:   []client.Condition{k.stillOpen(h), amount.Is(client.Greater, 0), expires.Is(client.Equal, h.expires)},
+			Then: append(k.release(h, end), k.funds(availableField).Add(h.amount), amount.Add(-h.amount)),
+		}),
+		client.Nested(client.Batch{
+			If: []client.Condition{amount.Is(client.Equal, 0)}, Then: k.deleteHold(h), Else: []client.Op{client.Get(k.id(openHolds, h.id)), client.Nested(stray)},
+		}),
+	}
 }
 
 // findHold returns a hold's state, or ErrNoHold.

@@ -93,6 +93,8 @@ type submission struct {
 	mayHavePosted bool
 	// elsewhere means that some answer has been read since the key group last answered.
 	elsewhere bool
+	// holdEnded is set once the hold of an adjustment has been found to have ended.
+	holdEnded error
 }
 
 // submitted is a post or a hold, with the place for its answer.
@@ -269,7 +271,7 @@ func firstAnswerOf(a *api.FirstAnswer) firstAnswer {
 	case a.Verdict != api.Verdict_VERDICT_POSTED:
 		first.Err = ErrDeclined
 	case a.ExpiresUnixMilli != 0:
-		first.hold = HoldReceipt{State: HoldOpen, Expires: time.UnixMilli(a.ExpiresUnixMilli).UTC(), Repeat: a.Repeat}
+		first.hold = HoldReceipt{State: HoldOpen, Held: a.Held, Expires: time.UnixMilli(a.ExpiresUnixMilli).UTC(), Repeat: a.Repeat}
 	case a.HoldEnded != "":
 		first.hold = HoldReceipt{State: HoldState(a.HoldEnded), Repeat: true}
 	default:
@@ -300,6 +302,8 @@ func (s *submission) clear(ctx context.Context, posted *api.Posted, p submitted)
 	case api.Obstacle_OBSTACLE_EXPIRED:
 		s.ended = api.HoldsEnded_HOLDS_ENDED_UNCONTESTED
 		_, err = l.releaseUncontested(ctx, m)
+	case api.Obstacle_OBSTACLE_HOLD:
+		return s.unadjustable(ctx, string(p.Adjusts))
 	case api.Obstacle_OBSTACLE_NO_FUNDS:
 		return l.allowHolds(ctx, m)
 	case api.Obstacle_OBSTACLE_TOO_MANY_HOLDS:
@@ -337,7 +341,9 @@ func (s *submission) lookInArchive(ctx context.Context, posts []submitted) (chec
 	checks := make([]checkpoint, len(posts))
 	look := func(i int) (err error) {
 		id := string(posts[i].Id)
-		if posts[i].HoldMillis != 0 {
+		if len(posts[i].Adjusts) > 0 {
+			id = account.AdjustmentNote + id
+		} else if posts[i].HoldMillis != 0 {
 			id = holdAnswerID(id)
 		}
 		var record *client.KeyValue
@@ -363,13 +369,16 @@ func (s *submission) lookInArchive(ctx context.Context, posts []submitted) (chec
 // repeat answers p from the record of its ID.
 func (s *submission) repeat(ctx context.Context, p submitted, record *client.KeyValue) error {
 	first := firstAnswer{given: true}
-	if p.HoldMillis != 0 {
+	switch {
+	case len(p.Adjusts) > 0:
+		first.hold, first.Err = s.l.repeatAdjustment(ctx, s.m, p.Post, record)
+	case p.HoldMillis != 0:
 		first.hold, first.Err = s.l.repeatHold(ctx, s.m, Hold{ID: string(p.Id), Amount: p.Amount}, record)
-		first.hold.Repeat = first.hold.Repeat && (first.hold.State != HoldOpen || !isBy(record, p.Writer))
-	} else {
+	default:
 		a := attempt{Posting: Posting{ID: string(p.Id), Data: p.Data}, content: account.DigestOf(p.Amount, p.Data), writer: p.Writer}
 		first.Receipt, first.Err = s.l.repeat(ctx, s.m, &a, record)
 	}
+	first.hold.Repeat = first.hold.Repeat && (first.hold.State != HoldOpen || !isBy(record, p.Writer))
 	if !isAnswer(first.Err) {
 		return first.Err
 	}

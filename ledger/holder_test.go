@@ -48,6 +48,8 @@ type twin struct {
 	remembered int
 	// posts counts those that callers have sent.
 	posts atomic.Int64
+	// seeLeg, if it is set, sees each leg of a transaction first.
+	seeLeg func(*api.LedgerOp)
 }
 
 func newTwin(t testing.TB, support api.LedgerSupport) *twin {
@@ -127,6 +129,11 @@ func (w *twin) store(req *api.Request) (*api.Response, error) {
 	if err != nil {
 		return &api.Response{Error: &api.Error{Code: api.Code_CODE_INVALID, Message: err.Error()}}, nil
 	}
+	for _, part := range batch.TransactionOf(req.Batch).GetParts() {
+		if op := batch.LegOf(part); op != nil && w.seeLeg != nil {
+			w.seeLeg(op)
+		}
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := clock.Wall(w.now.UnixNano())
@@ -171,7 +178,7 @@ func (w *twin) dump(t *testing.T, m Merchant) (lines []string) {
 		if strings.HasSuffix(string(kv.Key), headKey) {
 			kv.Value = rounds.ReplaceAll(kv.Value, []byte(" ROUND ROUND"))
 		}
-		if key := string(kv.Key); strings.Contains(key, account.DaySums) {
+		if key := string(kv.Key); strings.Contains(key, account.DaySums) || strings.HasSuffix(key, closedKey) {
 			continue
 		} else if strings.HasSuffix(key, headKey) || strings.Contains(key, "e/0") {
 			kv.Value = latest.ReplaceAll(kv.Value, []byte("${1}LATEST"))
@@ -286,7 +293,9 @@ func without(lines, others []string) []string {
 
 // compareTwins makes the same calls of each twin, on a new account.
 func compareTwins(t *testing.T, old, tried *twin, number uint32, seed uint64) {
-	r, m, other := rand.New(rand.NewPCG(seed, 0)), Merchant{"east", number}, Merchant{"west", number}
+	r, m, other := rand.New(rand.NewPCG(seed, 0)), Merchant{"east", number}, Merchant{"east", MaxMerchant - number}
+	// The general batch stores no annex, and has the data in every region.
+	tried.seeLeg = func(op *api.LedgerOp) { op.GetLeg().Annex = nil }
 	tried.twice = r.IntN(2) == 0
 	const format1 = 6
 	kind := r.IntN(8)

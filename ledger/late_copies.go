@@ -138,13 +138,13 @@ func (l *Ledger) borneOut(ctx context.Context, m Merchant, h head, id string, kv
 		return r, ErrNotFound
 	}
 	e, err := l.entry(ctx, m, r.seq)
-	if err == nil && !r.isReceiptOf(id, e.Entry) {
+	if err == nil && !r.isReceiptOf(id, e) {
 		err = ErrNotFound
 	}
 	return r, err
 }
 
 // isReceiptOf reports whether e is the entry that made r, which is the record of id.
-func (r idRecord) isReceiptOf(id string, e Entry) bool {
+func (r idRecord) isReceiptOf(id string, e storedEntry) bool {
 	return e.ID == id && r == recordOf(e)
 }

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"strconv"
@@ -156,6 +157,8 @@ type storedEntry struct {
 	latest int64
 	timing timing
 	count  legCount
+	// annex and dataHash are as in account.LegData.
+	annex, dataHash []byte
 	// value is the entry as it is stored. Only walk sets it.
 	value []byte
 }
@@ -185,10 +188,11 @@ func (m Merchant) parseEntry(kv *client.KeyValue) (storedEntry, error) {
 	}
 	e.Seq, e.ID, e.Data = seq, string(rest[:idLength]), rest[idLength:]
 	if e.timing == timeOfLeg {
-		if bytes.IndexByte(e.Data, ' ') != transferNameBytes {
+		leg, ok := account.SplitLeg(e.Data)
+		if !ok {
 			return storedEntry{}, m.damaged("%q is a leg that names no transfer", kv.Key)
 		}
-		e.Transfer, e.Data = string(e.Data[:transferNameBytes]), e.Data[transferNameBytes+1:]
+		e.Transfer, e.Data, e.annex, e.dataHash, e.DataElsewhere = string(leg.Name), leg.Data, leg.Annex, leg.Hash, leg.Elsewhere
 	}
 	return e, nil
 }
@@ -223,7 +227,10 @@ type idRecord struct {
 }
 
 // recordOf returns the record that the post of e wrote, if e is as it was posted.
-func recordOf(e Entry) idRecord {
+func recordOf(e storedEntry) idRecord {
+	if len(e.dataHash) == sha256.Size {
+		return idRecord{seq: e.Seq, balance: e.Balance, content: account.DigestOfHash(e.Amount, [sha256.Size]byte(e.dataHash))}
+	}
 	return idRecord{seq: e.Seq, balance: e.Balance, content: account.DigestOf(e.Amount, e.storedData())}
 }
 

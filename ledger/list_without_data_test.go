@@ -14,13 +14,16 @@ import (
 func FuzzAnEntryWithoutItsDataReadsTheSame(f *testing.F) {
 	f.Add([]byte("v2 5 9 00000000000009 5 2 iddata"))
 	f.Add([]byte("v2 5 9 000000000000009 5 02 id" + strings.Repeat("a", transferNameBytes) + " data"))
+	f.Add([]byte("v2 5 9 000000000000009 5 02 id" + strings.Repeat("a", transferNameBytes) + "+\x05annexdata"))
+	f.Add([]byte("v2 5 9 000000000000009 5 02 id" + strings.Repeat("a", transferNameBytes) + "#\x05annex" + strings.Repeat("h", 32)))
 	f.Add([]byte("5 5 2 iddata"))
 	f.Add([]byte("v2 5 9 9 5 20 id"))
 	f.Fuzz(func(t *testing.T, value []byte) {
 		key := []byte(shop.keys().entry(liveEntries, 1))
 		whole, err := shop.parseEntry(&client.KeyValue{Key: key, Value: value})
 		cut, cutErr := shop.parseEntry(&client.KeyValue{Key: key, Value: account.WithoutData(value)})
-		if err == nil && (whole.Transfer == "" || account.StartsWithName(whole.storedData())) {
+		if err == nil {
+			whole.annex, whole.dataHash, cut.annex, cut.dataHash = nil, nil, nil, nil
 			if whole.Data, cut.Data = nil, nil; cutErr != nil || !reflect.DeepEqual(whole, cut) {
 				t.Errorf("%+v became %+v, %v", whole, cut, cutErr)
 			}

@@ -78,7 +78,10 @@ func (l *Ledger) addUp(ctx context.Context, m Merchant, s summary, visit func(En
 		case latest != e.latest:
 			return m.damaged("entry %d has %d as the latest time so far, but that is %d", e.Seq, e.latest, latest)
 		}
-		ids.add(e.ID, recordOf(e.Entry))
+		if _, err := m.recordIn(e); err != nil {
+			return err
+		}
+		ids.add(e.ID, recordOf(e))
 		if s.moved.first <= e.Seq && e.Seq <= s.moved.last {
 			moved.add(e.Entry)
 		}

@@ -61,9 +61,9 @@ func (l *Ledger) kindOfFirst(ctx context.Context, m Merchant, id string, record 
 		return kindLeg, nil // A repeat must not need the bucket.
 	}
 	e, err := l.entry(ctx, m, record.seq)
-	if isDamage(err) || err == nil && !record.isReceiptOf(id, e.Entry) {
+	if isDamage(err) || err == nil && !record.isReceiptOf(id, e) {
 		// Lookup can tell damage from a recovery since the record was read.
-		if e.Entry, err = l.Lookup(ctx, m, id); errors.Is(err, ErrNotFound) || err == nil && !record.isReceiptOf(id, e.Entry) {
+		if e, err = l.storedByID(ctx, m, id); errors.Is(err, ErrNotFound) || err == nil && !record.isReceiptOf(id, e) {
 			err = m.recoveredMeanwhile()
 		}
 	}

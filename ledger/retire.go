@@ -134,7 +134,7 @@ func (p *Parcel) count(e storedEntry) error {
 		return m.damaged("entry %d has balance %d, but the entries up to it add up to %d", e.Seq, e.Balance, x.Balance+e.Amount)
 	}
 	ids := receipts{hash: x.Receipts}
-	ids.add(e.ID, recordOf(e.Entry))
+	ids.add(e.ID, recordOf(e))
 	x.Balance, x.Latest, x.Receipts = e.Balance, e.latest, ids.hash
 	x.Mimics = x.Mimics || e.Transfer == "" && account.StartsWithName(e.Data)
 

@@ -36,6 +36,9 @@ func (s Server) Serve(ctx context.Context, op *api.LedgerOp, id *api.RequestID, 
 	} else if books := op.GetWhole().GetBooks(); books != nil {
 		out.Reply = new(api.LedgerReply)
 		out.Reply.Books, err = s.books(ctx, books)
+	} else if op.GetWhole().GetFindRef() != nil {
+		out.Reply = new(api.LedgerReply)
+		out.Reply.Found, err = s.findRef(ctx, op.Account)
 	} else if retention := op.GetWhole().GetRetention(); retention != nil {
 		out.Reply = new(api.LedgerReply)
 		out.Reply.Retention, err = s.retention(ctx, retention)
@@ -75,7 +78,7 @@ func (s Server) post(ctx context.Context, m Merchant, call *api.Posts, writer ui
 	rest := submission{history: *s.l.history(m), ordered: len(call.Posts) > 1, before: call.BeforeRevision, mayHavePosted: begun.GetAdded() > 0}
 	for i := done; i < len(call.Posts); i++ {
 		p := call.Posts[i] // Another attempt may be reading it.
-		own := &api.Post{Id: p.Id, Amount: p.Amount, Data: p.Data, Floor: p.Floor, UnixMilli: p.UnixMilli, HoldMillis: p.HoldMillis, Effective: p.Effective, Writer: account.WriterOfPost(p, i, writer)}
+		own := &api.Post{Id: p.Id, Amount: p.Amount, Data: p.Data, Floor: p.Floor, UnixMilli: p.UnixMilli, HoldMillis: p.HoldMillis, Adjusts: p.Adjusts, Effective: p.Effective, Writer: account.WriterOfPost(p, i, writer)}
 		rest.open = append(rest.open, submitted{own, &firsts[i]})
 	}
 	if begun.GetObstacle() == api.Obstacle_OBSTACLE_ARCHIVE {
@@ -110,7 +113,7 @@ func (first firstAnswer) proto() *api.FirstAnswer {
 	case first.Err != nil:
 		a.Verdict = api.Verdict_VERDICT_DECLINED
 	case first.hold.State == HoldOpen:
-		a.ExpiresUnixMilli = first.hold.Expires.UnixMilli()
+		a.Held, a.ExpiresUnixMilli = first.hold.Held, first.hold.Expires.UnixMilli()
 	default:
 		a.HoldEnded = string(first.hold.State)
 	}
@@ -127,6 +130,11 @@ func (s Server) whole(ctx context.Context, m Merchant, whole *api.LedgerCall, id
 	case *api.LedgerCall_Lookup:
 		e, err := s.l.Lookup(ctx, m, string(call.Lookup))
 		reply.Entries = []*api.EntryLine{DatedEntry{Entry: e}.proto()}
+		return err
+	case *api.LedgerCall_Find:
+		return s.l.find(ctx, m, call.Find, reply)
+	case *api.LedgerCall_Holds:
+		reply.Holds, err = s.l.readHolds(ctx, m, call.Holds)
 		return err
 	case *api.LedgerCall_Older:
 		return s.older(ctx, m, call.Older, reply)
@@ -168,13 +176,11 @@ func (s Server) transfer(ctx context.Context, call *api.TransferCall, id *api.Re
 	}
 	// The store's clock replaces now. The ID's time could have more digits than that overwrites.
 	by := caller{now: time.UnixMilli(0), writer: account.WriterOf(id)}
-	var receipts []Receipt
-	var err error
-	if len(call.Hold) > 0 {
-		receipts, err = s.l.capture(ctx, t.Legs[call.Payer].Merchant, string(call.Hold), t, by)
-	} else {
-		receipts, err = s.l.transfer(ctx, t, by)
+	o := t.under(call.Terms)
+	if err := s.l.checkOrder(ctx, o); err != nil {
+		return err
 	}
+	receipts, err := s.l.settle(ctx, o, by)
 	for i, r := range receipts {
 		reply.Hints = append(reply.Hints, s.l.hint(t.Legs[i].Merchant))
 		reply.Receipts = append(reply.Receipts, firstAnswer{Answer: Answer{Receipt: r}}.proto())

@@ -11,13 +11,19 @@ import (
 	"tallybrook.example/leasekeeper/client"
 )
 
-// settlement is one call of Transfer or Capture.
+// settlement is one call of Transfer, Capture or Reverse.
 //
 // It first sends the transaction on what the Ledger remembers of the accounts, with conditions that test all
 // of that. Only if the store refuses does it read the accounts, to find the answer or what to send instead.
 type settlement struct {
-	l    *Ledger
-	legs []*leg
+	l     *Ledger
+	order paymentOrder
+	legs  []*leg
+	// home is the leg that has the record. It is nil while the lost legs of a transfer with no record are posted.
+	home *leg
+	// claims are made with the legs, and claimed means that this call has done so.
+	claims  []*claim
+	claimed bool
 	// typed means that the holders evaluate the legs, and mending that some have been posted before.
 	typed, mending bool
 	// short is the leg whose balance made the latest transaction fail, if one did, and why says how.
@@ -49,25 +55,26 @@ type leg struct {
 	blocked error
 }
 
-func (l *Ledger) newSettlement(t Transfer, holdKey string, by caller) (*settlement, error) {
+func (l *Ledger) newSettlement(ctx context.Context, o paymentOrder, by caller) (*settlement, error) {
 	if l.transactor == nil {
 		return nil, errNoTransactor
 	}
-	if err := t.Check(); err != nil {
-		return nil, err
-	}
-	s := &settlement{l: l, typed: l.typed(), effective: t.Effective}
-	data := Entry{Transfer: t.name(holdKey), Data: t.Data}.storedData()
+	t, name := o.Transfer, o.name()
+	s := &settlement{l: l, order: o, typed: l.typed(), effective: t.Effective}
+	data := Entry{Transfer: name, Data: t.Data}.storedData()
 	counts := t.legCounts()
 	for i, given := range t.Legs {
 		a, err := given.Merchant.newAttempt(Posting{ID: t.ID, Amount: given.Amount, Floor: given.Floor, Data: data}, by.now)
 		if err != nil {
 			return nil, err
 		}
-		a.timing, a.ofCapture, a.count, a.tentative, a.writer = timeOfLeg, holdKey != "", counts[i], true, by.writer
+		a.timing, a.ofCapture, a.count, a.tentative, a.writer = timeOfLeg, o.hold != "", counts[i], true, by.writer
 		s.legs = append(s.legs, &leg{attempt: a, m: given.Merchant})
 	}
-	return s, nil
+	var err error
+	s.home = s.legs[0]
+	s.claims, err = l.claimsOf(ctx, o, name)
+	return s, err
 }
 
 var errNoTransactor = fmt.Errorf("%w: this call needs a ledger that was given a client.Transactor", ErrInvalid)
@@ -93,6 +100,11 @@ func (s *settlement) run(ctx context.Context, mustRead bool) ([]Receipt, error) 
 		}
 		if err := s.advance(ctx, mustRead); err != nil {
 			return nil, err
+		}
+		if s.whole() && len(s.claims) > 0 && !s.claimed {
+			if err := s.mendClaims(ctx); err != nil {
+				return nil, err
+			}
 		}
 		if s.whole() {
 			return s.receipts(), nil
@@ -130,7 +142,10 @@ func (s *settlement) advance(ctx context.Context, read bool) error {
 	case s.whole():
 		return nil
 	case !read:
-		return s.transact(ctx, s.legs)
+		if claims, refused := partsOf(s.claims); refused == nil {
+			return s.transact(ctx, s.legs, claims...)
+		}
+		return nil
 	case s.answeredWith(nil) != nil:
 		return s.mend(ctx)
 	}
@@ -148,7 +163,7 @@ func (s *settlement) whole() bool {
 // decide posts or refuses a transfer whose accounts have just been read, and have no record of its ID.
 func (s *settlement) decide(ctx context.Context) error {
 	if s.barred != nil {
-		return s.barred
+		return cmp.Or(s.checkNotStopped(ctx), s.barred)
 	}
 	// A refusal cannot be recorded in an account that is not open yet, so that comes first.
 	closed := false
@@ -178,10 +193,17 @@ func (s *settlement) decide(ctx context.Context) error {
 			return fmt.Errorf("%w: the leg of %s is %d, and its hold %q has only %d", ErrInvalid, g.m.Name(), g.Amount, held.id, held.amount)
 		}
 	}
-	if s.short != nil {
-		return s.decline(ctx)
+	if err := s.l.readClaims(ctx, s.claims); err != nil {
+		return err
 	}
-	return s.transact(ctx, s.legs)
+	switch claims, refused := partsOf(s.claims); {
+	case refused != nil:
+		return s.refuseClaim(ctx, refused)
+	case s.short != nil:
+		return s.decline(ctx)
+	default:
+		return s.transact(ctx, s.legs, claims...)
+	}
 }
 
 func (s *settlement) unanswered() []*leg {

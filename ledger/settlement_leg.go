@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"crypto/sha256"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
@@ -20,24 +21,41 @@ func (s *settlement) proto(g *leg) *api.LegOp {
 		Post: post, Currency: g.currency, Upkeep: &api.Upkeep{Copied: g.copied, Checked: int64(g.checked)},
 		OfCapture: g.ofCapture, Count: uint32(g.count.legs), Lead: g.count.lead, Mends: s.mending,
 	}
+	s.annex(g, leg)
 	if g.holding && !g.tentative {
 		leg.Upkeep.HoldsEnded = api.HoldsEnded_HOLDS_ENDED_ALL
 	}
 	if g.capturing != nil {
-		leg.Hold, leg.HoldTrace = []byte(g.capturing.id), g.trace
+		leg.Hold, leg.HoldTrace, leg.KeepOpen = []byte(g.capturing.id), g.trace, s.order.keepOpen
 	}
 	return leg
 }
 
-// transact posts the given legs. If it returns nil and they have no answers, the accounts must be read.
-func (s *settlement) transact(ctx context.Context, legs []*leg) error {
+// annex gives the home leg the record, and any other the way there. It keeps the data from leaving the home's region.
+func (s *settlement) annex(g *leg, op *api.LegOp) {
+	switch {
+	case s.home == nil:
+	case g == s.home:
+		op.Annex = s.order.record()
+	default:
+		op.Annex = encoded(&api.TransferRecord{Home: s.home.m.group()})
+		if len(s.order.Data) > 0 && !g.m.sharesRegionWith(s.home.m) {
+			hash := sha256.Sum256(g.Data)
+			op.Post.Data, op.DataHash = g.Data[:len(g.Data)-len(s.order.Data)], hash[:]
+		}
+	}
+}
+
+// transact posts the given legs, and makes the claims. If it returns nil and they have no answers, the accounts must be read.
+func (s *settlement) transact(ctx context.Context, legs []*leg, claims ...client.Part) error {
 	if s.short = nil; !s.typed {
 		if err := s.transactGeneral(ctx, legs); !s.l.mustRetype(err) {
 			return err
 		}
 		s.typed = true
 	}
-	results, err := s.send(ctx, legs, s.proto)
+	results, err := s.send(ctx, legs, s.proto, claims...)
+	s.claimed = results != nil && !s.mending
 	for i, posted := range results {
 		g := legs[i]
 		g.answer = &Answer{Receipt: firstAnswerOf(posted.Answers[0]).Receipt}
@@ -50,6 +68,9 @@ func (s *settlement) transact(ctx context.Context, legs []*leg) error {
 func (s *settlement) record(ctx context.Context, legs []*leg, why refusal, o obstacle) (bool, error) {
 	results, err := s.send(ctx, legs, func(g *leg) *api.LegOp {
 		leg := s.proto(g)
+		if g == s.home {
+			leg.Annex = nil // It makes no entry.
+		}
 		switch leg.Stopped, leg.Hold, leg.HoldTrace = string(o), nil, 0; why {
 		case declined:
 			leg.Refusal = api.Verdict_VERDICT_DECLINED
@@ -62,17 +83,19 @@ func (s *settlement) record(ctx context.Context, legs []*leg, why refusal, o obs
 }
 
 // send runs a transaction of the legs, and learns what it shows of their accounts. It returns no results unless that commits.
-func (s *settlement) send(ctx context.Context, legs []*leg, proto func(*leg) *api.LegOp) ([]*api.Posted, error) {
+func (s *settlement) send(ctx context.Context, legs []*leg, proto func(*leg) *api.LegOp, claims ...client.Part) ([]*api.Posted, error) {
 	parts, ops := make([]client.Part, len(legs)), make([]client.Op, len(legs))
 	for i, g := range legs {
 		ops[i] = client.Ledger(&api.LedgerOp{Account: g.m.group(), Call: &api.LedgerOp_Leg{Leg: proto(g)}})
 		parts[i] = client.Part{Commuting: true, Batch: client.Batch{Then: ops[i : i+1]}}
 	}
-	result, err := s.l.transactor.Transact(ctx, parts...)
+	result, err := s.l.transactor.Transact(ctx, append(parts, claims...)...)
 	if err != nil {
 		return nil, err
 	}
-	if !result.Committed {
+	if !result.Committed && result.FailedPart >= len(legs) {
+		return nil, nil
+	} else if !result.Committed {
 		return nil, s.refusedBy(legs[result.FailedPart], postedIn(result.Parts[result.FailedPart]))
 	}
 	results := make([]*api.Posted, len(legs))

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -25,7 +26,7 @@ func (s *settlement) mend(ctx context.Context) error {
 		if g.answer != nil && g.answer.Err == nil {
 			continue
 		}
-		switch current, err := s.l.checkMendable(ctx, g); {
+		switch current, err := s.checkMendable(ctx, g); {
 		case isDamage(err), errors.Is(err, ErrNoAccount), errors.Is(err, ErrCurrency):
 			blocked = append(blocked, err)
 		case !current:
@@ -48,12 +49,29 @@ func (s *settlement) mend(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := s.findHome(kept, e); err != nil {
+		return err
+	}
 	s.mending, s.effective = true, cmp.Or(e.Effective, DateOf(e.Time))
 	return s.transact(ctx, postable)
 }
 
+// findHome takes the entry of a leg that has been posted. The first call may have had its legs in another order.
+func (s *settlement) findHome(kept *leg, e storedEntry) error {
+	record, err := kept.m.recordIn(e)
+	if s.home = kept; record == nil {
+		s.home = nil
+	}
+	for _, g := range s.legs {
+		if bytes.Equal(g.m.group(), record.GetHome()) {
+			s.home = g
+		}
+	}
+	return err
+}
+
 // checkMendable judges a leg that has no receipt. It reports false after an error, or if the account must be read again.
-func (l *Ledger) checkMendable(ctx context.Context, g *leg) (bool, error) {
+func (s *settlement) checkMendable(ctx context.Context, g *leg) (bool, error) {
 	switch err := cmp.Or(g.blocked, g.m.checkUsable(g.head, g.currency)); {
 	case g.answer != nil:
 		return false, g.lost("has since used that ID again")
@@ -62,7 +80,9 @@ func (l *Ledger) checkMendable(ctx context.Context, g *leg) (bool, error) {
 	case err != nil:
 		return false, err
 	case g.capturing != nil && g.capturing.amount == 0:
-		return l.traceHold(ctx, g)
+		return s.l.traceHold(ctx, g, s.order.keepOpen)
+	case g.capturing != nil && g.Amount < -g.capturing.amount:
+		return false, g.lost(fmt.Sprintf("hold %q has only %d left. Raise the hold, and repeat the capture", g.capturing.id, g.capturing.amount))
 	}
 	g.trace = api.HoldTrace_HOLD_TRACE_OPEN
 	return true, nil
@@ -73,10 +93,10 @@ func (g *leg) lost(and string) error {
 }
 
 // traceHold sets g's trace. It reports false after an error, or if the account must be read again.
-func (l *Ledger) traceHold(ctx context.Context, g *leg) (bool, error) {
+func (l *Ledger) traceHold(ctx context.Context, g *leg, keepOpen bool) (bool, error) {
 	id := g.capturing.id
 	switch state, err := l.endOfHold(ctx, g.m, id); {
-	case state == HoldCaptured:
+	case state == HoldCaptured && !keepOpen: // A hold can have many that keep it open, and a later one may have been repeated first.
 		if _, err := l.history(g.m).recordOfID(ctx, g.ID); !errors.Is(err, ErrNotFound) {
 			return false, err // A copy of this capture has ended it.
 		}

@@ -14,19 +14,25 @@ import (
 // them has a record of the ID or an earlier refusal. A closed account needs neither, since it never changes again.
 // A conflict needs no record of its own: the one that causes it stays, and fails those conditions from then on.
 
-// obstacle is accountClosed, or the HoldState in which a capture's hold has ended. Unlike a decline it stops every copy
+// obstacle is accountClosed, the refusal of a claim, or the HoldState in which a capture's hold has ended. Unlike a decline it stops every copy
 // of the call by itself, so its record is a note, and the ID stays free for a transfer that goes round it.
 type obstacle string
 
 const accountClosed obstacle = "closed"
 
-var obstacles = []obstacle{accountClosed, obstacle(HoldCaptured), obstacle(HoldVoided), obstacle(HoldExpired), obstacle(holdDeclined)}
+var obstacles = []obstacle{accountClosed, obstacle(HoldCaptured), obstacle(HoldVoided), obstacle(HoldExpired), obstacle(holdDeclined), refTaken, exceeded}
 
 // obstacleNoteID names the whole call, since a leg's content covers the transfer's name.
 func (g *leg) obstacleNoteID() string { return fmt.Sprintf("%s%x", account.StopNote, g.content) }
 
 // stoppedBy returns the answer for an obstacle.
 func (s *settlement) stoppedBy(o obstacle) error {
+	switch o {
+	case refTaken:
+		return conflictf("one of the references belongs to another transfer (conflict)")
+	case exceeded:
+		return ErrExceedsOriginal
+	}
 	for _, g := range s.legs {
 		switch {
 		case o == accountClosed && g.head.closed():

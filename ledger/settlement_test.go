@@ -52,7 +52,7 @@ func TestCopiesOfARefusedCallAgreeWhateverComesBetween(t *testing.T) {
 func TestADeclineThatRelease03RecordedInOneAccountOutranksALaterConflict(t *testing.T) {
 	s, ctx := newMarket(t), t.Context()
 	l, pay := s.ledger(nil), payment("a", 2000)
-	old, err := l.newSettlement(pay, "", caller{now: l.now()})
+	old, err := l.newSettlement(ctx, paymentOrder{Transfer: pay}, caller{now: l.now()})
 	check(t, err)
 	check(t, l.kv.Put(ctx, fees.keys().id(liveIDs, "a"), declined.record(old.legs[2].content)))
 	check(t, errorOf(l.Post(ctx, buyer, Posting{ID: "a"})))

@@ -17,7 +17,7 @@ import (
 const (
 	// MaxLegs is the most accounts that one transfer may have.
 	MaxLegs = account.MaxLegs
-	// maxTransferData bounds a transfer's data times its legs, since every leg stores the data.
+	// maxTransferData bounds a transfer's data times its legs, since every leg may store the data.
 	maxTransferData = 1_000_000
 )
 
@@ -28,10 +28,14 @@ type Transfer struct {
 	// Legs are 2 to MaxLegs different accounts, whose amounts add up to zero in each currency.
 	// The first account's leaseholder does the most work, so put a busy one, such as a fee account, last.
 	Legs []Leg
-	// Data is stored with every leg.
+	// Data is stored with the legs in the first leg's region.
 	Data []byte
 	// Effective is as in a Posting. All the legs have the same, even if they commit on both sides of midnight.
 	Effective Date
+	// Refs are names by which GetTransferByRef finds the transfer. One that any other transfer has gets ErrConflict.
+	Refs []string
+	// Metadata is stored with the first leg only.
+	Metadata map[string]string
 }
 
 // Leg is one account's share of a transfer.
@@ -46,11 +50,40 @@ type Leg struct {
 // Transfer posts all of t's legs atomically, and returns a receipt for each. If one would break its floor or
 // overflow, it posts none and returns ErrDeclined. Every account must be open and have a currency.
 //
-// As for Post, the first answer for an ID is final. The content that a repeat must match is the data and each
-// account's amount, in any order. If a recovery has lost some of the legs, a repeat posts those again.
+// As for Post, the first answer for an ID is final. The content that a repeat must match is the data, references, metadata
+// and each account's amount, in any order. If a recovery has lost some of the legs, a repeat posts those again.
 // A decline uses up the ID in every account. ErrNoAccount and ErrCurrency are not final, so keep the ID after them.
 func (l *Ledger) Transfer(ctx context.Context, t Transfer) ([]Receipt, error) {
-	return l.transfer(ctx, t, caller{now: l.now()})
+	return l.pay(ctx, paymentOrder{Transfer: t})
+}
+
+// pay makes a caller's order.
+func (l *Ledger) pay(ctx context.Context, o paymentOrder) ([]Receipt, error) {
+	if err := l.checkOrder(ctx, o); err != nil {
+		return nil, err
+	}
+	// Few callers may write the keys of references.
+	if l.delegates() || len(o.Refs) > 0 {
+		return l.delegateTransfer(ctx, o)
+	}
+	return l.settle(ctx, o, caller{now: l.now()})
+}
+
+func (l *Ledger) checkOrder(ctx context.Context, o paymentOrder) error {
+	if err := o.Check(); err != nil {
+		return err
+	}
+	if o.hold != "" {
+		if err := o.Legs[o.payer].Merchant.checkCapture(o.hold, o.Legs[o.payer].Amount); err != nil {
+			return err
+		}
+	}
+	if !o.isPlain() {
+		if err := l.needDates(ctx); err != nil {
+			return err
+		}
+	}
+	return l.checkEffective(ctx, o.Effective)
 }
 
 // caller is what a transfer's transactions have of the call that makes them.
@@ -61,21 +94,18 @@ type caller struct {
 	writer uint64
 }
 
-func (l *Ledger) transfer(ctx context.Context, t Transfer, by caller) ([]Receipt, error) {
-	if err := l.checkEffective(ctx, t.Effective); err != nil {
-		return nil, err
-	}
-	if l.delegates() {
-		return l.delegateTransfer(ctx, t, 0, "")
-	}
-	s, err := l.newSettlement(t, "", by)
+// settle makes an order that has passed checkOrder, by transactions of its own.
+func (l *Ledger) settle(ctx context.Context, o paymentOrder, by caller) ([]Receipt, error) {
+	s, err := l.newSettlement(ctx, o, by)
 	if err != nil {
 		return nil, err
+	} else if o.hold != "" {
+		return s.capture(ctx)
 	}
 	return s.run(ctx, !s.guessCurrencies())
 }
 
-// Check returns the ErrInvalid that t's legs and data would get, or nil.
+// Check returns the ErrInvalid that t's content would get, or nil.
 func (t Transfer) Check() error {
 	if n := len(t.Legs); n < 2 || n > MaxLegs {
 		return fmt.Errorf("%w: a transfer has 2 to %d legs, not %d", ErrInvalid, MaxLegs, n)
@@ -93,7 +123,7 @@ func (t Transfer) Check() error {
 	if sum.Sign() != 0 {
 		return fmt.Errorf("%w: the legs add up to %v, and must add up to zero", ErrInvalid, &sum)
 	}
-	return nil
+	return t.checkLabels()
 }
 
 // total adds up amounts without wrapping round, which could make unbalanced legs seem to add up to zero.

@@ -100,7 +100,7 @@ func (l *Ledger) takeOffLaterEntries(ctx context.Context, prefix string, day Dat
 	counted := func(m Merchant, _ *client.KeyValue) bool {
 		return m.showsUnder(prefix) || heads.byRegion[m.Region] != nil
 	}
-	for event, err := range feedOf(ctx, l.feeder, prefix, client.FeedOptions{Cursor: cut.Cursor}, counted) {
+	for event, err := range feedOf(ctx, l.feeder, prefix, client.FeedOptions{Cursor: cut.Cursor}, counted, false) {
 		switch e := event.Entry; {
 		case err != nil:
 			return err

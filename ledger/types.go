@@ -139,6 +139,8 @@ type Entry struct {
 	Time time.Time
 	// Transfer is the same in every leg of one transfer, and empty in a plain post.
 	Transfer string
+	// DataElsewhere means that the transfer has data, which has stayed in the region of its first leg. GetTransfer returns it.
+	DataElsewhere bool
 	// Capture is set in every leg of a transfer that captured a hold, unless release 0.3 posted it.
 	Capture bool
 	// Effective is the same in every leg of one transfer. It is zero in an entry from before the upgrade to release 0.5 was final.

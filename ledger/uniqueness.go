@@ -80,7 +80,7 @@ func (l *Ledger) checkLiveReceipts(ctx context.Context, m Merchant) error {
 				return err
 			}
 			e, err := l.entry(ctx, m, r.seq)
-			if err == nil && !r.isReceiptOf(id, e.Entry) {
+			if err == nil && !r.isReceiptOf(id, e) {
 				err = m.damaged("ID %q has a receipt for entry %d, which is of another post", id, r.seq)
 			}
 			return err
@@ -112,7 +112,7 @@ func (l *Ledger) checkRecords(ctx context.Context, m Merchant, last int64) error
 		errs := make([]error, pageKeys)
 		err := l.walk(ctx, m, l.kv.Scan, l.kv.Scan, first, min(last, first+pageKeys-1), func(e storedEntry) error {
 			checks.Go(func() error {
-				errs[e.Seq-first] = l.checkRecord(ctx, m, e.Entry)
+				errs[e.Seq-first] = l.checkRecord(ctx, m, e)
 				return nil
 			})
 			return nil
@@ -124,7 +124,7 @@ func (l *Ledger) checkRecords(ctx context.Context, m Merchant, last int64) error
 	return nil
 }
 
-func (l *Ledger) checkRecord(ctx context.Context, m Merchant, e Entry) error {
+func (l *Ledger) checkRecord(ctx context.Context, m Merchant, e storedEntry) error {
 	switch r, err := l.idRecord(ctx, m, e.ID); {
 	case errors.Is(err, ErrNotFound), r.isVoid():
 		return m.damaged("ID %q, of entry %d, has no record, so a repeat would post it again", e.ID, e.Seq)

@@ -51,15 +51,19 @@ func (in *history) vetEntries(ctx context.Context, visit func(Entry)) error {
 
 // lookUpWithoutWriting is lookUp for an ID that was not in the group. It goes through all the entries.
 // It returns unwritten, the error that stopped lookUp, if only a write can settle the answer.
-func (in *history) lookUpWithoutWriting(ctx context.Context, id string, unwritten error) (found Entry, _ refusal, _ error) {
+func (in *history) lookUpWithoutWriting(ctx context.Context, id string, unwritten error) (storedEntry, refusal, error) {
 	l, m := in.l, in.m
+	var seq int64
 	err := in.vetEntries(ctx, func(e Entry) {
 		if e.ID == id {
-			found = e
+			seq = e.Seq
 		}
 	})
-	if err != nil || found.ID == id {
-		return found, "", err
+	if err != nil {
+		return storedEntry{}, "", err
+	} else if seq > 0 {
+		e, err := l.entry(ctx, m, seq)
+		return e, "", cmp.Or(in.lasts(ctx), err)
 	}
 	listed, err := in.read(ctx, client.Get(m.keys().of(listedKey)))
 	if err == nil {
@@ -68,15 +72,15 @@ func (in *history) lookUpWithoutWriting(ctx context.Context, id string, unwritte
 	if errors.Is(err, ErrNotFound) {
 		// The archive may have a decline that the group has lost. Whether that stands is decided by the write in confirmed.
 		if record, err := l.idRecord(ctx, m, id); err != nil || record.refusal != "" {
-			return Entry{}, "", cmp.Or(err, unwritten)
+			return storedEntry{}, "", cmp.Or(err, unwritten)
 		}
 	}
 	if err != nil {
-		return Entry{}, "", err
+		return storedEntry{}, "", err
 	}
 	record, err := l.idRecord(ctx, m, id)
 	if errors.Is(err, ErrNotFound) {
 		err = m.damaged("the record of the declined ID %q is missing", id)
 	}
-	return Entry{}, cmp.Or(record.refusal, declined), err
+	return storedEntry{}, cmp.Or(record.refusal, declined), err
 }

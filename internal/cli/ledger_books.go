@@ -37,14 +37,20 @@ func addAtFlag(cmd *cobra.Command) *dayFlag {
 	return day
 }
 
-// checkNewFlags fails if cmd has been given a date or a stored floor that the cluster cannot use yet. A node of release 0.4 would ignore it.
+// checkNewFlags fails if cmd has been given a flag that the cluster cannot use yet. A node of release 0.4 would ignore it.
 func checkNewFlags(cmd *cobra.Command, books api.LedgerClient) (err error) {
+	given := false
 	cmd.Flags().Visit(func(flag *pflag.Flag) {
 		switch flag.Value.(type) {
-		case *dayFlag, *floorFlag:
-			_, err = books.GetBooks(cmd.Context(), new(api.GetBooksRequest))
+		case *dayFlag, *floorFlag, *refsFlag, metadataFlag:
+			given = true
+		default:
+			given = given || flag.Name == "keep-open" || flag.Name == "events"
 		}
 	})
+	if given {
+		_, err = books.GetBooks(cmd.Context(), new(api.GetBooksRequest))
+	}
 	return err
 }
 

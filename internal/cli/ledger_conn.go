@@ -35,6 +35,7 @@ var ledgerReads = []string{
 	api.Ledger_GetAccount_FullMethodName, api.Ledger_ListAccounts_FullMethodName, api.Ledger_Lookup_FullMethodName, api.Ledger_TornTransfers_FullMethodName,
 	api.Ledger_Statement_FullMethodName, api.Ledger_Reconcile_FullMethodName, api.Ledger_TrialBalance_FullMethodName,
 	api.Ledger_Balance_FullMethodName, api.Ledger_GetBooks_FullMethodName, api.Ledger_GetRetention_FullMethodName,
+	api.Ledger_GetTransfer_FullMethodName, api.Ledger_ListHolds_FullMethodName,
 }
 
 // withLedger calls use with the nodes' Ledger service, which is all that a certificate for the ledger may call.
@@ -85,7 +86,7 @@ func ledgerErrorName(err error) string {
 
 var errLacksCall = errors.New("runs an earlier release, which lacks this call: upgrade it, or name another node with --addr")
 
-var ledgerExits = map[string]int{"declined": exitNo, "hold-ended": exitNo, "period-closed": exitNo, "invalid": exitUsage}
+var ledgerExits = map[string]int{"declined": exitNo, "hold-ended": exitNo, "period-closed": exitNo, "exceeds-original": exitNo, "invalid": exitUsage}
 
 func (l *ledgerConn) Invoke(ctx context.Context, method string, req, reply any, opts ...grpc.CallOption) error {
 	ctx, cancel := context.WithTimeout(ctx, l.cluster.timeout)

@@ -41,6 +41,7 @@ transfer or none.` + feedHelp,
 	}
 	options := addFeedFlags(cmd)
 	prefix := addAccountPrefixFlag(cmd)
+	events := cmd.Flags().Bool("events", false, "also print holds, their ends, declines, opens and closes")
 	cluster := addLedgerFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		opts, err := options()
@@ -54,10 +55,13 @@ transfer or none.` + feedHelp,
 		f := ledgerFeed{
 			conn: &ledgerConn{cluster: cluster, pool: rpc.NewPool(security)}, out: newFeedPrinter(cmd), printed: map[string]printedEntry{},
 			request: &api.LedgerFeedRequest{
-				Prefix: prefix(), Cursor: opts.Cursor, Shard: uint32(opts.Shard), Shards: uint32(opts.Shards), MaxLagMillis: uint32(min(opts.MaxLag, time.Hour).Milliseconds()),
+				Events: *events, Prefix: prefix(), Cursor: opts.Cursor, Shard: uint32(opts.Shard), Shards: uint32(opts.Shards), MaxLagMillis: uint32(min(opts.MaxLag, time.Hour).Milliseconds()),
 			},
 		}
 		defer f.conn.pool.Close()
+		if err := checkNewFlags(cmd, api.NewLedgerClient(f.conn)); err != nil {
+			return err
+		}
 		defer f.out.stalled.Stop()
 		return f.run(cmd.Context())
 	}
@@ -141,13 +145,19 @@ func (f *ledgerFeed) print(resp *api.LedgerFeedResponse) error {
 	for _, problem := range resp.Damage {
 		f.out.cmd.PrintErrln(safeLines(problem))
 	}
+	for _, e := range resp.Events {
+		line := eventLine{accountName(e.Merchant), e.Kind, blob(e.Id), e.Held, expiryOf(e.ExpiresUnixMilli), e.Currency, e.Revision, e.CommitTime}
+		if err := f.out.print(line); err != nil {
+			return err
+		}
+	}
 	for _, posted := range resp.Entries {
 		e, account := posted.GetEntry(), ledger.Merchant{Region: posted.Merchant.GetRegion(), Number: posted.Merchant.GetNumber()}.Name()
 		if e.GetSeq() <= f.printed[account].seq && posted.CommitTime <= f.printed[account].commitTime {
 			continue
 		}
 		f.printed[account] = printedEntry{e.GetSeq(), max(posted.CommitTime, f.printed[account].commitTime)}
-		line := entryLine{blob(account), e.Seq, append(e.RawId, e.Id...), e.Amount, e.Balance, sheet.Time(e), e.EffectiveDate, e.Transfer, e.Capture, e.Data, posted.CommitTime}
+		line := entryLine{blob(account), e.Seq, append(e.RawId, e.Id...), e.Amount, e.Balance, sheet.Time(e), e.EffectiveDate, e.Transfer, e.Capture, e.Data, e.DataElsewhere, posted.CommitTime}
 		if err := f.out.print(line); err != nil {
 			return err
 		}
@@ -168,19 +178,40 @@ func (f *ledgerFeed) print(resp *api.LedgerFeedResponse) error {
 }
 
 type entryLine struct {
-	Account    blob   `json:"account"`
-	Seq        int64  `json:"seq,string"`
-	ID         blob   `json:"id"`
-	Amount     int64  `json:"amount,string"`
-	Balance    int64  `json:"balance,string"`
-	Time       string `json:"time,omitempty"`
-	Effective  string `json:"effective,omitempty"`
-	Transfer   string `json:"transfer,omitempty"`
-	Capture    bool   `json:"capture,omitempty"`
-	Data       blob   `json:"data,omitempty"`
-	CommitTime int64  `json:"commit_time,string"`
+	Account       blob   `json:"account"`
+	Seq           int64  `json:"seq,string"`
+	ID            blob   `json:"id"`
+	Amount        int64  `json:"amount,string"`
+	Balance       int64  `json:"balance,string"`
+	Time          string `json:"time,omitempty"`
+	Effective     string `json:"effective,omitempty"`
+	Transfer      string `json:"transfer,omitempty"`
+	Capture       bool   `json:"capture,omitempty"`
+	Data          blob   `json:"data,omitempty"`
+	DataElsewhere bool   `json:"data_elsewhere,omitempty"`
+	CommitTime    int64  `json:"commit_time,string"`
 }
 
 func (l entryLine) String() string {
 	return fmt.Sprintf("entry\t%v\t%d\t%v\t%d\t%d", l.Account, l.Seq, l.ID, l.Amount, l.Balance)
+}
+
+type eventLine struct {
+	Account    blob      `json:"account"`
+	Event      string    `json:"event"`
+	ID         blob      `json:"id,omitempty"`
+	Held       int64     `json:"held,string,omitempty"`
+	Expires    time.Time `json:"expires,omitzero"`
+	Currency   string    `json:"currency,omitempty"`
+	Revision   int64     `json:"revision,string"`
+	CommitTime int64     `json:"commit_time,string"`
+}
+
+func (l eventLine) String() string {
+	if l.Held > 0 {
+		return fmt.Sprintf("%s\t%v\t%v\t%d", l.Event, l.Account, l.ID, l.Held)
+	} else if len(l.ID) > 0 {
+		return fmt.Sprintf("%s\t%v\t%v", l.Event, l.Account, l.ID)
+	}
+	return fmt.Sprintf("%s\t%v\t%s", l.Event, l.Account, l.Currency)
 }

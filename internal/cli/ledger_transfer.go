@@ -25,6 +25,7 @@ nothing and prints that answer again. Exits 3 if the transfer was declined.`,
 		Args:    arguments(0, 0),
 	}
 	flags := addTransferFlags(cmd)
+	require(cmd, "leg")
 	cluster := addLedgerFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		req, err := flags.request()
@@ -34,9 +35,9 @@ nothing and prints that answer again. Exits 3 if the transfer was declined.`,
 		return cluster.withLedger(func(books api.LedgerClient) error {
 			resp, err := books.Transfer(cmd.Context(), req)
 			if err != nil {
-				return adviseOpening(err)
+				return flags.explain(err)
 			}
-			return flags.print(cmd, resp)
+			return printReceipts(cmd, req.Legs, resp.Receipts)
 		})
 	}
 	return cmd
@@ -47,21 +48,25 @@ type transferFlags struct {
 	id, data     string
 	legs, floors accountAmounts
 	effective    *dayFlag
+	refs         refsFlag
+	metadata     metadataFlag
 }
 
 func addTransferFlags(cmd *cobra.Command) *transferFlags {
-	f := new(transferFlags)
+	f := &transferFlags{metadata: metadataFlag{}}
 	cmd.Flags().StringVar(&f.id, "id", "", "a name for the transfer that is unique in each of its accounts")
 	cmd.Flags().Var(&f.legs, "leg", "an account's amount, which is negative if it pays; repeat it for each account")
 	cmd.Flags().Var(&f.floors, "floor", "decline the transfer if it would leave the account less than this; it may be repeated")
-	cmd.Flags().StringVar(&f.data, "data", "", "text to keep with each leg's entry")
+	cmd.Flags().StringVar(&f.data, "data", "", "text to keep with the legs in the first leg's region")
+	cmd.Flags().Var(&f.refs, "ref", "a name by which to find the transfer, and that no other has; give up to four")
+	cmd.Flags().Var(f.metadata, "metadata", "text to keep with the transfer's record; it may be repeated")
 	f.effective = addEffectiveFlag(cmd)
-	require(cmd, "id", "leg")
+	require(cmd, "id")
 	return f
 }
 
 func (f *transferFlags) request() (*api.LedgerTransferRequest, error) {
-	req := &api.LedgerTransferRequest{Id: f.id, Data: []byte(f.data), EffectiveDate: string(*f.effective)}
+	req := &api.LedgerTransferRequest{Id: f.id, Data: []byte(f.data), EffectiveDate: string(*f.effective), Refs: f.refs, Metadata: f.metadata}
 	for _, leg := range f.legs {
 		req.Legs = append(req.Legs, &api.Leg{Merchant: ledgerapi.Merchant(leg.account), Amount: leg.amount})
 	}
@@ -75,12 +80,20 @@ func (f *transferFlags) request() (*api.LedgerTransferRequest, error) {
 	return req, nil
 }
 
-func (f *transferFlags) print(cmd *cobra.Command, resp *api.LedgerTransferResponse) error {
+// explain takes the error of the transfer.
+func (f *transferFlags) explain(err error) error {
+	if len(f.refs) > 0 {
+		err = conflictIsNo(err)
+	}
+	return adviseOpening(err)
+}
+
+func printReceipts(cmd *cobra.Command, legs []*api.Leg, receipts []*api.Receipt) error {
 	var result struct {
 		Legs []receiptResult `json:"legs"`
 	}
-	for i, r := range resp.Receipts {
-		result.Legs = append(result.Legs, receiptResult{blob(f.legs[i].account.Name()), r.Seq, r.Balance, r.Repeat})
+	for i, r := range receipts {
+		result.Legs = append(result.Legs, receiptResult{accountName(legs[i].Merchant), r.Seq, r.Balance, r.Repeat})
 	}
 	return printWritten(cmd, result, func(w io.Writer) { fmt.Fprintln(w, join(result.Legs, "\n", receiptResult.String)) })
 }

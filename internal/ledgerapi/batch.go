@@ -19,16 +19,20 @@ const (
 	// maxBatchEntries and maxFailureBytes keep a response under the 4 MiB that gRPC's clients accept by default:
 	// 50,000 receipts of up to 24 bytes, and 10,000 errors.
 	maxBatchEntries, maxFailureBytes = 50_000, 256
+	// paymentEntries is what a call counts as if its answer has a payment's legs, which usually take under 1 KB.
+	paymentEntries = 25
+	// holdEntries is the same for each hold that a call may list, which takes up to 150 bytes.
+	holdEntries = 4
 	// longestMargin is the most of a caller's time that is kept for sending it the answers.
 	longestMargin = time.Second
 )
 
-// CallCheck says why a batch's caller may not make one of its calls, given the full name of that call's method, or returns nil.
+// CallCheck says why a caller may not make a call, given the full name of that call's method, or returns nil.
 type CallCheck func(method string, req proto.Message) error
 
 type checkKey struct{}
 
-// WithCallCheck returns the context for a batch, or for a stream of them.
+// WithCallCheck returns the context for a call that may lead to others, such as a batch.
 func WithCallCheck(ctx context.Context, check CallCheck) context.Context {
 	return context.WithValue(ctx, checkKey{}, check)
 }
@@ -69,6 +73,12 @@ func checkBatch(req *api.LedgerBatch) error {
 }
 
 func entriesOf(call *api.BatchCall) int {
+	if call.GetPayment() != nil || call.GetReverse() != nil {
+		return paymentEntries + len(call.GetReverse().GetTransfer().GetLegs())
+	}
+	if page := call.GetListHolds(); page != nil {
+		return max(1, holdEntries*int(min(page.Limit, ledger.MaxList)))
+	}
 	return max(1, len(call.GetPostAll().GetPostings())+len(call.GetTransfer().GetLegs())+len(call.GetCapture().GetTransfer().GetLegs()))
 }
 
@@ -76,8 +86,6 @@ func entriesOf(call *api.BatchCall) int {
 type batchRun struct {
 	*Service
 	calls []*api.BatchCall
-	// check is nil on a node that has no guard.
-	check CallCheck
 	// deliver is called once for each call, from any goroutine.
 	deliver func(i int, answer *api.BatchAnswer)
 }
@@ -87,8 +95,7 @@ func (s *Service) runBatch(ctx context.Context, req *api.LedgerBatch, timeout ti
 	if req.TimeoutMillis > 0 {
 		timeout = min(timeout, time.Duration(req.TimeoutMillis)*time.Millisecond)
 	}
-	check, _ := ctx.Value(checkKey{}).(CallCheck)
-	b := &batchRun{Service: s, calls: req.Calls, check: check, deliver: deliver}
+	b := &batchRun{Service: s, calls: req.Calls, deliver: deliver}
 	ctx, cancel := context.WithTimeout(context.WithValue(ctx, inBatchKey{}, true), timeout)
 	defer cancel()
 	groups := fanout.Groups(req.Calls, func(call *api.BatchCall) (ledger.Merchant, bool) {
@@ -119,21 +126,11 @@ func failureOf(err error) *api.BatchAnswer_Error {
 	return &api.BatchAnswer_Error{Error: &api.CallError{Name: kindOf(err).name, Message: text}}
 }
 
-func (b *batchRun) allowed(method string, req proto.Message) error {
-	if b.check == nil {
-		return nil
-	}
-	if err := b.check(method, req); err != nil {
-		return denial{err}
-	}
-	return nil
-}
-
 // checked makes one call, if the caller may.
 func checked[Request proto.Message, Response any](
-	ctx context.Context, b *batchRun, method string, call func(context.Context, Request) (*Response, error), req Request,
+	ctx context.Context, method string, call func(context.Context, Request) (*Response, error), req Request,
 ) (*Response, error) {
-	if err := b.allowed(method, req); err != nil {
+	if err := mayCall(ctx, method, req); err != nil {
 		return nil, err
 	}
 	return call(ctx, req)
@@ -143,39 +140,55 @@ func (b *batchRun) one(ctx context.Context, call *api.BatchCall, into *api.Batch
 	switch {
 	case call.GetBalance() != nil:
 		a := new(api.BatchAnswer_Balance)
-		a.Balance, err = checked(ctx, b, api.Ledger_Balance_FullMethodName, b.Balance, call.GetBalance())
+		a.Balance, err = checked(ctx, api.Ledger_Balance_FullMethodName, b.Balance, call.GetBalance())
 		into.Answer = a
 	case call.GetPost() != nil:
 		a := new(api.BatchAnswer_Post)
-		a.Post, err = checked(ctx, b, api.Ledger_Post_FullMethodName, b.Post, call.GetPost())
+		a.Post, err = checked(ctx, api.Ledger_Post_FullMethodName, b.Post, call.GetPost())
 		into.Answer = a
 	case call.GetTransfer() != nil:
 		a := new(api.BatchAnswer_Transfer)
-		a.Transfer, err = checked(ctx, b, api.Ledger_Transfer_FullMethodName, b.Transfer, call.GetTransfer())
+		a.Transfer, err = checked(ctx, api.Ledger_Transfer_FullMethodName, b.Transfer, call.GetTransfer())
 		into.Answer = a
 	case call.GetOpenAccount() != nil:
 		a := new(api.BatchAnswer_OpenAccount)
-		a.OpenAccount, err = checked(ctx, b, api.Ledger_OpenAccount_FullMethodName, b.OpenAccount, call.GetOpenAccount())
+		a.OpenAccount, err = checked(ctx, api.Ledger_OpenAccount_FullMethodName, b.OpenAccount, call.GetOpenAccount())
 		into.Answer = a
 	case call.GetGetAccount() != nil:
 		a := new(api.BatchAnswer_GetAccount)
-		a.GetAccount, err = checked(ctx, b, api.Ledger_GetAccount_FullMethodName, b.GetAccount, call.GetGetAccount())
+		a.GetAccount, err = checked(ctx, api.Ledger_GetAccount_FullMethodName, b.GetAccount, call.GetGetAccount())
 		into.Answer = a
 	case call.GetPostAll() != nil:
 		a := new(api.BatchAnswer_PostAll)
-		a.PostAll, err = checked(ctx, b, api.Ledger_PostAll_FullMethodName, b.PostAll, call.GetPostAll())
+		a.PostAll, err = checked(ctx, api.Ledger_PostAll_FullMethodName, b.PostAll, call.GetPostAll())
 		into.Answer = a
 	case call.GetHold() != nil:
 		a := new(api.BatchAnswer_Hold)
-		a.Hold, err = checked(ctx, b, api.Ledger_Hold_FullMethodName, b.Hold, call.GetHold())
+		a.Hold, err = checked(ctx, api.Ledger_Hold_FullMethodName, b.Hold, call.GetHold())
 		into.Answer = a
 	case call.GetCapture() != nil:
 		a := new(api.BatchAnswer_Capture)
-		a.Capture, err = checked(ctx, b, api.Ledger_Capture_FullMethodName, b.Capture, call.GetCapture())
+		a.Capture, err = checked(ctx, api.Ledger_Capture_FullMethodName, b.Capture, call.GetCapture())
 		into.Answer = a
 	case call.GetVoid() != nil:
 		a := new(api.BatchAnswer_Void)
-		a.Void, err = checked(ctx, b, api.Ledger_Void_FullMethodName, b.Void, call.GetVoid())
+		a.Void, err = checked(ctx, api.Ledger_Void_FullMethodName, b.Void, call.GetVoid())
+		into.Answer = a
+	case call.GetPayment() != nil:
+		a := new(api.BatchAnswer_Payment)
+		a.Payment, err = checked(ctx, api.Ledger_GetTransfer_FullMethodName, b.GetTransfer, call.GetPayment())
+		into.Answer = a
+	case call.GetReverse() != nil:
+		a := new(api.BatchAnswer_Reverse)
+		a.Reverse, err = checked(ctx, api.Ledger_Reverse_FullMethodName, b.Reverse, call.GetReverse())
+		into.Answer = a
+	case call.GetAdjustHold() != nil:
+		a := new(api.BatchAnswer_AdjustHold)
+		a.AdjustHold, err = checked(ctx, api.Ledger_AdjustHold_FullMethodName, b.AdjustHold, call.GetAdjustHold())
+		into.Answer = a
+	case call.GetListHolds() != nil:
+		a := new(api.BatchAnswer_ListHolds)
+		a.ListHolds, err = checked(ctx, api.Ledger_ListHolds_FullMethodName, b.ListHolds, call.GetListHolds())
 		into.Answer = a
 	default:
 		err = fmt.Errorf("%w: the call is empty, or of a kind that this release does not know", ledger.ErrInvalid)
@@ -189,7 +202,7 @@ func (b *batchRun) posts(ctx context.Context, positions []int) {
 	for _, i := range positions {
 		req := b.calls[i].GetPost()
 		var p ledger.MerchantPosting
-		err := b.allowed(api.Ledger_Post_FullMethodName, req)
+		err := mayCall(ctx, api.Ledger_Post_FullMethodName, req)
 		if err == nil {
 			p.Merchant, err = merchantOf(req.Merchant)
 			p.Posting = posting(req.Posting)

@@ -39,6 +39,7 @@ var kinds = []struct {
 	{ledger.ErrNoAccount, kind{"no-account", codes.NotFound}},
 	{ledger.ErrClosed, kind{"closed", codes.FailedPrecondition}},
 	{ledger.ErrPeriodClosed, kind{"period-closed", codes.FailedPrecondition}},
+	{ledger.ErrExceedsOriginal, kind{"exceeds-original", codes.FailedPrecondition}},
 	{ledger.ErrFrozen, kind{"frozen", codes.FailedPrecondition}},
 	{ledger.ErrNotEmpty, kind{"not-empty", codes.FailedPrecondition}},
 	{ledger.ErrCurrency, kind{"currency", codes.FailedPrecondition}},
@@ -73,7 +74,7 @@ func kindOf(err error) kind {
 
 // IsFinal reports whether every copy of a call that has had the named error gets it too.
 func IsFinal(name string) bool {
-	return name == "declined" || name == "conflict" || name == "closed" || name == "hold-ended" || name == "period-closed"
+	return name == "declined" || name == "conflict" || name == "closed" || name == "hold-ended" || name == "period-closed" || name == "exceeds-original"
 }
 
 // Overloaded returns the error of a call that was refused for load before it was read.

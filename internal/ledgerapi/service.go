@@ -197,7 +197,7 @@ func receipt(r ledger.Receipt) *api.Receipt {
 }
 
 func entry(e ledger.Entry) *api.LedgerEntry {
-	out := &api.LedgerEntry{Seq: e.Seq, Id: e.ID, Amount: e.Amount, Balance: e.Balance, Data: e.Data, Transfer: e.Transfer, Capture: e.Capture}
+	out := &api.LedgerEntry{Seq: e.Seq, Id: e.ID, Amount: e.Amount, Balance: e.Balance, Data: e.Data, Transfer: e.Transfer, Capture: e.Capture, DataElsewhere: e.DataElsewhere}
 	if !e.Time.IsZero() {
 		out.UnixMilli = new(e.Time.UnixMilli())
 	}

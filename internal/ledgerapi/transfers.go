@@ -24,22 +24,51 @@ func (s *Service) Transfer(ctx context.Context, req *api.LedgerTransferRequest) 
 // Hold is ledger.Hold.
 func (s *Service) Hold(ctx context.Context, req *api.LedgerHoldRequest) (*api.LedgerHoldResponse, error) {
 	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.LedgerHoldResponse, error) {
-		// A time that is out of range must not wrap round to one that is allowed.
-		lasts := time.Duration(min(max(req.ForMillis, 0), ledger.MaxHoldTime.Milliseconds()+1)) * time.Millisecond
-		r, err := s.books.Hold(ctx, m, ledger.Hold{ID: req.Id, Amount: req.Amount, For: lasts, Floor: req.Floor})
-		return &api.LedgerHoldResponse{State: string(r.State), ExpiresUnixMilli: max(0, r.Expires.UnixMilli()), Repeat: r.Repeat}, err
+		return held(s.books.Hold(ctx, m, ledger.Hold{ID: req.Id, Amount: req.Amount, For: holdTime(req.ForMillis), Floor: req.Floor}))
 	})
 }
 
-// Capture is ledger.Capture.
+// AdjustHold is ledger.AdjustHold.
+func (s *Service) AdjustHold(ctx context.Context, req *api.AdjustHoldRequest) (*api.LedgerHoldResponse, error) {
+	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.LedgerHoldResponse, error) {
+		return held(s.books.AdjustHold(ctx, m, ledger.Adjustment{ID: req.Id, Hold: req.Hold, Amount: req.Amount, For: holdTime(req.ForMillis), Floor: req.Floor}))
+	})
+}
+
+// holdTime keeps a time that is out of range from wrapping round to one that is allowed.
+func holdTime(millis int64) time.Duration {
+	return time.Duration(min(max(millis, -1), ledger.MaxHoldTime.Milliseconds()+1)) * time.Millisecond
+}
+
+func held(r ledger.HoldReceipt, err error) (*api.LedgerHoldResponse, error) {
+	return &api.LedgerHoldResponse{State: string(r.State), Held: r.Held, ExpiresUnixMilli: max(0, r.Expires.UnixMilli()), Repeat: r.Repeat}, err
+}
+
+// ListHolds is ledger.Holds.
+func (s *Service) ListHolds(ctx context.Context, req *api.ListHoldsRequest) (*api.ListHoldsResponse, error) {
+	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.ListHoldsResponse, error) {
+		holds, next, err := s.books.Holds(ctx, m, string(req.After), int(req.Limit))
+		resp := &api.ListHoldsResponse{Next: []byte(next)}
+		for _, h := range holds {
+			resp.Holds = append(resp.Holds, &api.OpenHold{Id: sendable(h.ID), Amount: h.Amount, ExpiresUnixMilli: h.Expires.UnixMilli()})
+		}
+		return resp, err
+	})
+}
+
+// Capture is ledger.Capture or ledger.CapturePart.
 func (s *Service) Capture(ctx context.Context, req *api.CaptureRequest) (*api.LedgerTransferResponse, error) {
 	return serve(ctx, s, req.Merchant, func(m ledger.Merchant) (*api.LedgerTransferResponse, error) {
 		t, err := transferOf(req.Transfer)
 		if err != nil {
 			return nil, err
 		}
+		capture := s.payments.Capture
+		if req.KeepOpen {
+			capture = s.payments.CapturePart
+		}
 		return s.captures.join(ctx, req, func() (*api.LedgerTransferResponse, error) {
-			return s.inTurn(ctx, t, func() ([]ledger.Receipt, error) { return s.payments.Capture(ctx, m, req.Hold, t) })
+			return s.inTurn(ctx, t, func() ([]ledger.Receipt, error) { return capture(ctx, m, req.Hold, t) })
 		})
 	})
 }
@@ -62,7 +91,7 @@ func (s *Service) inTurn(ctx context.Context, t ledger.Transfer, pay func() ([]l
 }
 
 func transferOf(req *api.LedgerTransferRequest) (ledger.Transfer, error) {
-	t := ledger.Transfer{ID: req.GetId(), Data: req.GetData(), Effective: effective(req.GetEffectiveDate())}
+	t := ledger.Transfer{ID: req.GetId(), Data: req.GetData(), Effective: effective(req.GetEffectiveDate()), Refs: req.GetRefs(), Metadata: req.GetMetadata()}
 	for _, leg := range req.GetLegs() {
 		m, err := merchantOf(leg.GetMerchant())
 		if err != nil {

@@ -74,7 +74,7 @@ func TestEachCallOfABatchNeedsItsOwnRights(t *testing.T) {
 	kinds := new(api.BatchCall).ProtoReflect().Descriptor().Oneofs().Get(0).Fields()
 	for i := range 2 * kinds.Len() {
 		kind := kinds.Get(i / 2)
-		reads := slices.Contains([]protoreflect.Name{"balance", "get_account"}, kind.Name())
+		reads := slices.Contains([]protoreflect.Name{"balance", "get_account", "payment", "list_holds"}, kind.Name())
 		for _, region := range []string{"east", "central", "west"} {
 			call := new(api.BatchCall)
 			naming(call.ProtoReflect().Mutable(kind).Message(), region)

@@ -164,7 +164,7 @@ func naming(m protoreflect.Message, region string) proto.Message {
 		switch field := m.Descriptor().Fields().Get(i); {
 		case field.Name() == "prefix":
 			m.Set(field, protoreflect.ValueOfString(region+"/"))
-		case field.Message() == nil:
+		case field.Message() == nil, field.IsMap():
 		case field.IsList():
 			naming(m.Mutable(field).List().AppendMutable().Message(), region)
 		default:
@@ -207,7 +207,7 @@ func tableOfCalls() map[string][]attempt {
 	add(v1+"Ledger", "GetBooks", attempt{clients, empty})
 	add(v1+"Ledger", "SetRetention GetRetention", attempt{operators, empty})
 	add(v1+"Feed", "Pull", eastAndWest(readers, func(r string) proto.Message { return &api.PullRequest{Feed: feedOf(r), Credit: 1} })...)
-	for allowed, methods := range map[string]string{clients: "Balance List Lookup Statement GetAccount ListAccounts Reconcile", ledgerWriters: "Post PostAll Transfer Hold Capture Void OpenAccount CloseAccount FreezeAccount UnfreezeAccount", writers: "LowerFloor"} {
+	for allowed, methods := range map[string]string{clients: "Balance List Lookup GetTransfer ListHolds Statement GetAccount ListAccounts Reconcile", ledgerWriters: "Post PostAll Transfer Reverse Hold AdjustHold Capture Void OpenAccount CloseAccount FreezeAccount UnfreezeAccount", writers: "LowerFloor"} {
 		for method := range strings.FieldsSeq(methods) {
 			request := methodOf("/" + v1 + "Ledger/" + method).Input()
 			add(v1+"Ledger", method, eastAndWest(allowed, func(r string) proto.Message { return naming(newMessage(request), r) })...)

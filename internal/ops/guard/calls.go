@@ -61,7 +61,7 @@ func (g *Guard) Intercept(ctx context.Context, req any, info *grpc.UnaryServerIn
 		if err := g.checkAccounts(who, info.FullMethod, message); err != nil {
 			return nil, ledgerapi.Denied(ctx, err)
 		}
-		return next(inLedger(ctx), req)
+		return next(g.forBatches(ctx), req)
 	case auth.BatchesLedger:
 		return next(g.forBatches(ctx), req)
 	default:

@@ -29,7 +29,7 @@ func inLedger(ctx context.Context) context.Context {
 	return auth.WithCaller(ctx, &checked)
 }
 
-// forBatches has the service check each call of a batch as if it had come alone.
+// forBatches has the service check each call of a batch as if it had come alone, and the accounts to which a payment leads.
 func (g *Guard) forBatches(ctx context.Context) context.Context {
 	who := auth.CallerOf(ctx)
 	return ledgerapi.WithCallCheck(inLedger(ctx), func(method string, req proto.Message) error { return g.checkAccounts(who, method, req) })
@@ -42,7 +42,7 @@ type batchStream struct {
 
 func (s batchStream) Context() context.Context { return s.ctx }
 
-// recordRuleChange records a request that changes the books or an account's rules, whichever API it has come by.
+// recordRuleChange records a request that changes the books or an account's rules, or reverses a payment, whichever API it has come by.
 func (g *Guard) recordRuleChange(who *auth.Caller, req *api.Request) {
 	op := batch.LedgerOpOf(req.Batch)
 	record := func(method, detail string) { g.log.Count(recordOf(audit.Command, who, actionOf(method), detail, nil)) }
@@ -57,6 +57,11 @@ func (g *Guard) recordRuleChange(who *auth.Caller, req *api.Request) {
 	case *api.LedgerCall_Retention:
 		if set := call.Retention.GetSet(); set != nil {
 			record(api.Ledger_SetRetention_FullMethodName, describe(auth.Command, set))
+		}
+	case *api.LedgerCall_Transfer:
+		// With no detail, a caller's reversals are counted together, and cannot push out all else.
+		if call.Transfer.GetTerms().GetReverses() != nil {
+			record(api.Ledger_Reverse_FullMethodName, "")
 		}
 	case *api.LedgerCall_Rules:
 		if turn := call.Rules.GetTurn(); turn%2 != 0 {

@@ -173,7 +173,7 @@ func (a *adder) addEffective(first *firstKeys, s *runningSum) (undated int64, er
 var (
 	accountNames = []string{HeadKey, CurrencyKey}
 	accountParts = []string{Entries, IDs}
-	archiveParts = []string{"~e/", "~id/", "~stamped/", "~declined/"}
+	archiveParts = []string{"~e/", "~id/", "~stamped/", "~declined/", ReversalsPart}
 )
 
 // Place returns the key group of the account that key shows, or else the start that key shares with a whole part of an

@@ -28,6 +28,12 @@ func Check(op *api.LedgerOp) error {
 	} else if retention != nil {
 		return fmt.Errorf("a call about retention has the key group %s", RetentionKey)
 	}
+	if op.GetWhole().GetFindRef() != nil {
+		if !isRefKey(op.Account) {
+			return fmt.Errorf("%.200q is not the key of a reference", op.Account)
+		}
+		return nil
+	}
 	if !IsGroup(op.GetAccount()) {
 		return fmt.Errorf("%.200q is not the key group of an account, such as east/{00000042}", op.GetAccount())
 	}
@@ -65,6 +71,8 @@ func Writes(op *api.LedgerOp) bool {
 		return false
 	case *api.LedgerCall_Rules:
 		return ChangesRules(call.Rules)
+	case *api.LedgerCall_Find, *api.LedgerCall_FindRef, *api.LedgerCall_Holds:
+		return false
 	case *api.LedgerCall_BalanceAt, *api.LedgerCall_State, *api.LedgerCall_Lookup, *api.LedgerCall_Older, *api.LedgerCall_Statement, *api.LedgerCall_Period:
 		return false
 	}
@@ -81,8 +89,11 @@ func checkLegs(first []byte, t *api.TransferCall) error {
 	if t == nil {
 		return nil
 	}
-	if int(t.Payer) >= len(t.Legs) || !bytes.Equal(t.Legs[0].GetAccount(), first) {
+	if int(t.Terms.GetPayer()) >= len(t.Legs) || !bytes.Equal(t.Legs[0].GetAccount(), first) {
 		return errors.New("a transfer's first leg is in the account of its call, and its payer is one of its legs")
+	}
+	if original := t.Terms.GetReverses(); original != nil && !IsGroup(original.Account) {
+		return fmt.Errorf("the original's account, %.200q, is not the key group of one", original.Account)
 	}
 	for i, leg := range t.Legs {
 		if !IsGroup(leg.GetAccount()) {
@@ -129,7 +140,7 @@ func checkPosts(group []byte, posts []*api.Post) error {
 	}
 	for i, p := range posts {
 		err := checkPost(group, p)
-		if err == nil && p.HoldMillis != 0 && len(posts) > 1 {
+		if err == nil && OfHold(p) && len(posts) > 1 {
 			err = errors.New("a hold must be alone in its call")
 		}
 		if err != nil {
@@ -149,6 +160,8 @@ func checkPost(group []byte, p *api.Post) error {
 		return errors.New("a post's time is in the years 1970 to 9999")
 	case p.GetEffective() < 0 || p.GetEffective() > LastDay:
 		return errors.New("a post's effective date is in the years 1970 to 9999")
+	case len(p.Adjusts) > 0:
+		return checkAdjustment(group, p)
 	case p.HoldMillis == 0:
 	case p.HoldMillis < 0 || p.HoldMillis > MaxHoldTime.Milliseconds() || p.Amount <= 0 || len(p.Data) > 0 || p.UnixMilli != nil || p.Effective != 0:
 		return fmt.Errorf("a hold has an amount above zero, no data and no time, and lasts from 1 to %d ms", MaxHoldTime.Milliseconds())

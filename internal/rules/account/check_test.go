@@ -38,7 +38,7 @@ var operations = map[string]bool{
 	shop + `whole{transfer{legs{` + shop + `} legs{account:"w/{00000001}"}}}`: true,
 	shop + `whole{transfer{legs{account:"w/{00000001}"} legs{` + shop + `}}}`: false,
 	shop + `whole{transfer{legs{` + shop + `} legs{account:"w"}}}`:            false,
-	shop + `whole{transfer{legs{` + shop + `} payer:1}}`:                      false,
+	shop + `whole{transfer{legs{` + shop + `} terms{payer:1}}}`:               false,
 	shop + `whole{transfer{}}`:                                                false,
 
 	shop + `leg{currency:"EUR" post{` + legPost + ` floor:0}}`:          true,

@@ -24,3 +24,13 @@ func (b *book) tidies(n *newPost) bool {
 	open := b.funds[OpenHoldsField]
 	return open > 0 && (open < tidyEvery || open >= MaxOpenHolds || n.writer%tidyEvery == 0)
 }
+
+// storeHold has a hold that reserved one amount reserve another, which is above zero, until the given time.
+func (b *book) storeHold(id []byte, was, amount, expires int64) error {
+	b.funds[AvailableField] -= amount - was
+	b.funds[HeldField] += amount - was
+	if err := b.putCounters(b.withID(OpenHolds, id), amount, expires); err != nil {
+		return err
+	}
+	return b.putCounters(b.due(expires, id), amount)
+}

@@ -175,10 +175,13 @@ const (
 type Digest [16]byte
 
 // DigestOf returns the digest of a post's content.
-func DigestOf(amount int64, data []byte) Digest {
+func DigestOf(amount int64, data []byte) Digest { return DigestOfHash(amount, sha256.Sum256(data)) }
+
+// DigestOfHash is DigestOf, given the SHA-256 of the data.
+func DigestOfHash(amount int64, hash [sha256.Size]byte) Digest {
 	var b [8 + sha256.Size]byte
 	binary.BigEndian.PutUint64(b[:], uint64(amount))
-	*(*[sha256.Size]byte)(b[8:]) = sha256.Sum256(data)
+	*(*[sha256.Size]byte)(b[8:]) = hash
 	sum := sha256.Sum256(b[:])
 	return Digest(sum[:])
 }
@@ -188,7 +191,7 @@ const TransferNameBytes = 2 * len(Digest{})
 
 // StartsWithName reports whether data could be that which is stored for a leg.
 func StartsWithName(data []byte) bool {
-	return len(data) > TransferNameBytes && data[TransferNameBytes] == ' ' && len(bytes.TrimLeft(data[:TransferNameBytes], "0123456789abcdef")) == 0
+	return len(data) > TransferNameBytes && data[TransferNameBytes] == ' ' && isHex(data[:TransferNameBytes])
 }
 
 // AppendPadded appends n, which is not negative, with zeros in front up to the given width.

@@ -21,7 +21,7 @@ func JudgeLeg(g Group, op *api.LedgerOp, at Instant) (*api.Posted, error) {
 	n, terms := b.newLeg(leg, 0), &api.LegTerms{Holding: b.holding}
 	obstacle, err := b.admitLeg(&n, terms)
 	if err == nil && obstacle == api.Obstacle_OBSTACLE_NONE {
-		if n.change += terms.Held; makesEntry(leg) {
+		if n.change += freed(leg, terms); makesEntry(leg) {
 			obstacle, err = b.judge(&n, &answers[0])
 		}
 		if answers[0].Verdict == api.Verdict_VERDICT_DECLINED && !b.sumsFit(&n) {
@@ -49,12 +49,21 @@ func makesEntry(leg *api.LegOp) bool {
 	return leg.Refusal == api.Verdict_VERDICT_POSTED && leg.Stopped == ""
 }
 
+// freed returns what a leg with the given terms takes out of its hold, whether it spends that or not.
+func freed(leg *api.LegOp, terms *api.LegTerms) int64 {
+	if leg.KeepOpen && leg.Post.Amount > -terms.GetHeld() && terms.GetHeld() > 0 {
+		return -leg.Post.Amount
+	}
+	return terms.GetHeld()
+}
+
 // newLeg takes what the leg's hold gives back.
 func (b *book) newLeg(leg *api.LegOp, held int64) newPost {
-	n := b.newPost(leg.Post, leg.Post.Writer)
-	n.leg, n.change = leg, n.change+held
-	return n
+	p := leg.Post
+	return newPost{Post: p, writer: p.Writer, floor: p.Floor, idKey: b.withID(IDs, p.Id), content: contentOf(leg), change: p.Amount + held, size: sizeOf(leg), leg: leg}
 }
+
+func sizeOf(leg *api.LegOp) int64 { return Size(len(leg.Post.Id), len(leg.Post.Data)+annexBytes(leg)) }
 
 // appendStopNote appends the ID of the note that says what has stopped a transfer. A leg's content covers the whole call.
 func appendStopNote(b []byte, content Digest) []byte {
@@ -150,7 +159,7 @@ func PostLeg(g Group, op *api.LedgerOp, terms *api.LegTerms, at Instant) (*api.P
 	if err := b.open(); err != nil {
 		return nil, err
 	}
-	n := b.newLeg(leg, terms.GetHeld())
+	n := b.newLeg(leg, freed(leg, terms))
 	if intact, err := b.asJudged(&n, terms); err != nil || !intact {
 		return nil, err
 	}
@@ -208,9 +217,11 @@ func (b *book) asJudged(n *newPost, terms *api.LegTerms) (bool, error) {
 	return intact, err
 }
 
-// endHold keeps the leg's hold from paying a second time, and returns how many notes that has taken.
+// endHold keeps the leg's hold from paying the same money again, and returns how many notes that has taken.
 func (b *book) endHold(leg *api.LegOp, terms *api.LegTerms) (notes int64, err error) {
-	switch {
+	switch rest := terms.GetHeld() - freed(leg, terms); {
+	case rest > 0:
+		return 0, b.storeHold(leg.Hold, terms.Held, rest, terms.ExpiresUnixMilli)
 	case terms.GetHeld() > 0:
 		b.funds[AvailableField] += terms.Held
 		b.funds[HeldField] -= terms.Held

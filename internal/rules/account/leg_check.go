@@ -1,6 +1,7 @@
 package account
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 
@@ -16,8 +17,10 @@ const maxWordBytes = 32
 func checkLeg(group []byte, leg *api.LegOp) error {
 	p, terms := leg.GetPost(), leg.GetTerms()
 	switch {
-	case p == nil || p.HoldMillis != 0 || p.UnixMilli != nil || !StartsWithName(p.Data):
+	case p == nil || OfHold(p) || p.UnixMilli != nil || !StartsWithName(p.Data):
 		return errors.New("a leg is a post with no time, whose data starts with its transfer's name")
+	case len(leg.DataHash) > 0 && (len(leg.DataHash) != sha256.Size || len(p.Data) > TransferNameBytes+len(" ") || len(leg.Annex) == 0):
+		return errors.New("a leg that has a SHA-256 of its data has an annex, and no data")
 	case leg.Count > MaxLegs || len(leg.Stopped) > maxWordBytes:
 		return fmt.Errorf("a leg counts at most %d legs, and its word has at most %d bytes", MaxLegs, maxWordBytes)
 	case leg.Refusal < api.Verdict_VERDICT_POSTED || leg.Refusal > api.Verdict_VERDICT_OVERFLOWED,
@@ -38,5 +41,5 @@ func checkLeg(group []byte, leg *api.LegOp) error {
 	if err := checkPost(group, p); err != nil {
 		return err
 	}
-	return CheckSize(p.Amount, len(p.Id), len(p.Data)+int(leg.Count))
+	return CheckSize(p.Amount, len(p.Id), len(p.Data)+int(leg.Count)+annexBytes(leg))
 }

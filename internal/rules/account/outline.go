@@ -12,17 +12,17 @@ func Outline(op *api.LedgerOp) *api.Batch {
 		o.Conditions = append(o.Conditions, &api.Condition{Key: head, Target: api.Target_TARGET_INTEGER, Field: WrittenField, Fields: HeadFields})
 	} else {
 		// This would overflow if the account were closed, or had its first hold.
-		o.add(&api.Add{Key: head, Field: WrittenField, Fields: HeadFields, Delta: Size(len(leg.Post.Id), len(leg.Post.Data))})
+		o.add(&api.Add{Key: head, Field: WrittenField, Fields: HeadFields, Delta: sizeOf(leg)})
 	}
 	if !makesEntry(leg) {
-		o.put(id, o.stopNote(DigestOf(leg.Post.Amount, leg.Post.Data)))
+		o.put(id, o.stopNote(contentOf(leg)))
 		return &o.Batch
 	}
 	o.put(id)
 	o.Conditions = append(o.Conditions, &api.Condition{Key: o.key(CurrencyKey, 0), Target: api.Target_TARGET_VALUE})
 	spendable := &api.Add{Key: head, Field: BalanceField, Fields: HeadFields, Delta: leg.Post.Amount}
 	if o.add(spendable); terms.GetHolding() {
-		spendable = &api.Add{Key: o.key(FundsKey, 0), Field: AvailableField, Fields: FundsFields, Delta: leg.Post.Amount + terms.Held}
+		spendable = &api.Add{Key: o.key(FundsKey, 0), Field: AvailableField, Fields: FundsFields, Delta: leg.Post.Amount + freed(leg, terms)}
 		o.add(spendable)
 	}
 	if terms != nil {

@@ -2,7 +2,6 @@ package account
 
 import (
 	"bytes"
-	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -171,6 +170,9 @@ func (b *book) post(p *api.Post, writer uint64, answer *api.FirstAnswer) (_ api.
 	if b.unreadable {
 		return api.Obstacle_OBSTACLE_DAMAGE, Stored{}, nil // The record in a suspended account may be of a lost entry.
 	}
+	if len(p.Adjusts) > 0 {
+		return b.adjust(p, writer, answer)
+	}
 	n := b.newPost(p, writer)
 	// A leg is stored as a post whose data starts with its transfer's name, so the two can have one digest.
 	needsMore := n.isHold() || StartsWithName(p.Data)
@@ -204,7 +206,7 @@ type newPost struct {
 	leg *api.LegOp
 }
 
-func (n *newPost) isHold() bool { return n.HoldMillis != 0 }
+func (n *newPost) isHold() bool { return OfHold(n.Post) }
 
 func (b *book) newPost(p *api.Post, writer uint64) newPost {
 	if p.HoldMillis == 0 {
@@ -326,7 +328,7 @@ func (b *book) judge(n *newPost, answer *api.FirstAnswer) (api.Obstacle, error) 
 		answer.Verdict = api.Verdict_VERDICT_DECLINED
 	case !fits(b.spendable(), n.change) || !fits(other, n.Amount):
 		answer.Verdict = api.Verdict_VERDICT_OVERFLOWED
-	case n.isHold() && b.funds[OpenHoldsField] >= MaxOpenHolds:
+	case n.HoldMillis != 0 && b.funds[OpenHoldsField] >= MaxOpenHolds:
 		return api.Obstacle_OBSTACLE_TOO_MANY_HOLDS, nil
 	}
 	return api.Obstacle_OBSTACLE_NONE, nil
@@ -367,7 +369,7 @@ func (b *book) writeEntry(n *newPost, answer *api.FirstAnswer) error {
 	}
 	answer.Seq, answer.Balance = b.head[SeqField], b.head[BalanceField]
 
-	entry := append(b.Room(len(EntryTag)+5*maxNumberBytes+int(n.leg.GetCount())+len(n.Id)+len(n.Data)), EntryTag...)
+	entry := append(b.Room(len(EntryTag)+5*maxNumberBytes+int(n.leg.GetCount())+len(n.Id)+len(n.Data)+annexBytes(n.leg)), EntryTag...)
 	entry = append(appendCounters(entry, answer.Balance, DatedFrom+n.day), ' ')
 	entry = append(AppendPadded(entry, unixMilli, width), ' ')
 	if n.leg != nil {
@@ -376,7 +378,7 @@ func (b *book) writeEntry(n *newPost, answer *api.FirstAnswer) error {
 		entry = append(appendCounters(entry, n.Amount), ' ')
 	}
 	entry = append(appendCounters(entry, int64(len(n.Id))), ' ')
-	if err := b.Put(b.numbered(Entries, answer.Seq, SeqDigits, 0), append(append(entry, n.Id...), n.Data...), 0); err != nil {
+	if err := b.Put(b.numbered(Entries, answer.Seq, SeqDigits, 0), appendData(append(entry, n.Id...), n.Data, n.leg), 0); err != nil {
 		return err
 	}
 	receipt := append(appendCounters(b.Room(2*maxNumberBytes+len(n.content)), answer.Seq, answer.Balance), ' ')
@@ -401,13 +403,17 @@ func (b *book) refuse(n *newPost, verdict api.Verdict, refused int64) error {
 	return b.putCounters(b.key(RefusedKey, 0), refused+records)
 }
 
+// whyOf returns the start of the record of a first answer that makes no entry.
+func whyOf(verdict api.Verdict) string {
+	if verdict == api.Verdict_VERDICT_OVERFLOWED {
+		return Overflowed
+	}
+	return Declined
+}
+
 // putDecline is refuse without the count, to which it returns what is to be added.
 func (b *book) putDecline(n *newPost, verdict api.Verdict) (records int64, _ error) {
-	why := Declined
-	if verdict == api.Verdict_VERDICT_OVERFLOWED {
-		why = Overflowed
-	}
-	switch err := b.putRefusal(n.idKey, why, n.content, 0); {
+	switch err := b.putRefusal(n.idKey, whyOf(verdict), n.content, 0); {
 	case err != nil:
 		return 0, err
 	case n.isHold():
@@ -421,14 +427,9 @@ func (b *book) putDecline(n *newPost, verdict api.Verdict) (records int64, _ err
 }
 
 func (b *book) placeHold(n *newPost, answer *api.FirstAnswer, refused int64) error {
-	answer.ExpiresUnixMilli = b.at.UnixMilli + n.HoldMillis
-	b.funds[AvailableField] -= n.Amount
-	b.funds[HeldField] += n.Amount
+	answer.Held, answer.ExpiresUnixMilli = n.Amount, b.at.UnixMilli+n.HoldMillis
 	b.funds[OpenHoldsField]++
-	if err := b.putCounters(b.withID(OpenHolds, n.Id), n.Amount, answer.ExpiresUnixMilli); err != nil {
-		return err
-	}
-	if err := b.Put(b.due(answer.ExpiresUnixMilli, n.Id), strconv.AppendInt(b.Room(maxNumberBytes), n.Amount, 10), 0); err != nil {
+	if err := b.storeHold(n.Id, 0, n.Amount, answer.ExpiresUnixMilli); err != nil {
 		return err
 	}
 	if err := b.putRefusal(n.idKey, Declined, DigestOf(n.Amount, []byte(WordOpen)), n.writer); err != nil {

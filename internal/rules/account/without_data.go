@@ -12,7 +12,7 @@ func WithoutData(entry []byte) []byte {
 		return entry
 	}
 	data := rest[idBytes:]
-	if StartsWithName(data) {
+	if _, isLeg := SplitLeg(data); isLeg {
 		data = data[TransferNameBytes+len(" "):]
 	}
 	return entry[:len(entry)-len(data)]

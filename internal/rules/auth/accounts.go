@@ -28,6 +28,9 @@ func (c *Caller) MayUseAccounts(class Class, req proto.Message) error {
 	case *api.LowerFloorRequest:
 		return c.mayLowerFloor([]byte(account.Stem(account.InMessage(req.GetMerchant())) + "}"))
 	}
+	if find, ok := req.(*api.GetTransferRequest); ok && find.Merchant == nil {
+		return nil // The service checks the account to which the reference leads.
+	}
 	right := LedgerWrite
 	if class == ReadsLedger {
 		right = LedgerRead
@@ -61,6 +64,9 @@ func (c *Caller) mayCallLedger(op *api.LedgerOp) error {
 	if books := op.GetWhole().GetBooks(); books != nil {
 		return c.mayCallBooks(books)
 	}
+	if op.GetWhole().GetFindRef() != nil {
+		return nil // It tells only where to ask, which takes the right to that account.
+	}
 	if op.GetWhole().GetRules().GetLowers() {
 		return c.mayLowerFloor(op.GetAccount())
 	}
@@ -75,6 +81,9 @@ func (c *Caller) mayCallLedger(op *api.LedgerOp) error {
 		if !c.Rights.hasAccount(right, leg.GetAccount()) {
 			return c.lacks(right, fmt.Sprintf("the account %.200q", leg.GetAccount()))
 		}
+	}
+	if original := op.GetWhole().GetTransfer().GetTerms().GetReverses(); original != nil && !c.Rights.hasAccount(right, original.Account) {
+		return c.lacks(right, fmt.Sprintf("the account %.200q", original.Account))
 	}
 	if (op.GetPosts().GetUpkeep() != nil || op.GetLeg() != nil) && !c.Rights.hasPrefix(Write, group) {
 		// By claiming to have looked in the archive, it could have an ID paid twice. A lone leg would make money.

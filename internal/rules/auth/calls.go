@@ -39,11 +39,11 @@ var calls = tabulate(map[string]map[Class][]string{
 	"leasekeeper.v1.KV":   {SendsRequests: {"Do", "Stream", "Locate"}},
 	"leasekeeper.v1.Feed": {UsesKeys: {"Follow", "Pull"}},
 	"leasekeeper.v1.Ledger": {
-		ReadsLedger:   {"Balance", "List", "Lookup", "Statement", "GetAccount", "ListAccounts", "Reconcile", "Feed", "TrialBalance", "TornTransfers", "GetBooks"},
+		ReadsLedger:   {"Balance", "List", "Lookup", "GetTransfer", "ListHolds", "Statement", "GetAccount", "ListAccounts", "Reconcile", "Feed", "TrialBalance", "TornTransfers", "GetBooks"},
 		BatchesLedger: {"Batch", "BatchStream"},
 		Query:         {"GetRetention"},
 		Command:       {"SetRetention"},
-		WritesLedger:  {"Post", "PostAll", "OpenAccount", "CloseAccount", "Transfer", "Hold", "Capture", "Void", "FreezeAccount", "UnfreezeAccount", "LowerFloor", "SetBooks", "ClosePeriod"},
+		WritesLedger:  {"Post", "PostAll", "OpenAccount", "CloseAccount", "Transfer", "Reverse", "Hold", "AdjustHold", "Capture", "Void", "FreezeAccount", "UnfreezeAccount", "LowerFloor", "SetBooks", "ClosePeriod"},
 	},
 	"leasekeeper.v1.Admin": {
 		Query:   {"Status", "Ranges", "Explain", "Remaining", "SafeToStop", "ListPlacement", "PlacementProgress"},

@@ -26,10 +26,15 @@ var (
 		"Condition.value", "Put.value", "Pair.value", "RequestID.nonce", "Posting.id", "Posting.data", "LookupRequest.id", "StatementRequest.after",
 		"StatementRequest.from_date", "StatementRequest.to_date", "OpenAccountRequest.currency",
 		"LedgerTransferRequest.id", "LedgerTransferRequest.data", "LedgerHoldRequest.id", "CaptureRequest.hold", "VoidRequest.hold",
-		"FindArchived.ids", "Post.id", "Post.data", "AccountHint.currency", "TransferCall.id", "TransferCall.data", "TransferCall.hold", "LedgerCall.void", "LedgerCall.open", "LedgerCall.lookup",
+		"FindArchived.ids", "Post.id", "Post.data", "AccountHint.currency", "TransferCall.id", "TransferCall.data", "LedgerCall.void", "LedgerCall.open", "LedgerCall.lookup",
 		"LegOp.currency", "LegOp.hold", "LegOp.stopped",
 		"Posting.effective_date", "LedgerTransferRequest.effective_date", "BalanceRequest.at", "TrialBalanceRequest.at", "ClosePeriodRequest.date", "SetBooksRequest.zone",
 		"RulesCall.currency",
+		"LegOp.annex", "LegOp.data_hash", "FindCall.id", "FindCall.name", "TransferLink.id", "TransferLink.name", "MetadataPair.key", "MetadataPair.value", "TransferTerms.hold",
+		"GetTransferRequest.id", "ReverseRequest.of", "LedgerTransferRequest.MetadataEntry.key", "LedgerTransferRequest.MetadataEntry.value",
+		"Post.adjusts", "HoldsCall.after", "AdjustHoldRequest.hold", "AdjustHoldRequest.id", "ListHoldsRequest.after",
+		// Anybody may take a reference that is free. The account to which one leads is checked once that is known.
+		"TransferTerms.refs", "LedgerTransferRequest.refs", "GetTransferRequest.ref",
 		// Only an admin may send these.
 		"RetentionPolicy.prefix", "RetentionPolicy.cold",
 		// This only narrows a listing's prefix.
@@ -145,7 +150,7 @@ func TestEveryFieldThatCanNameAKeyIsCheckedWhereverItOccurs(t *testing.T) {
 				expect(clientWith(Grant{Write, "m/"}), "z", false)
 				expect(clientWith(Grant{Read, "m/"}), "m/5", keyFields[name] == Read)
 				expect(clientWith(Grant{LedgerWrite, ""}), "m/5", false)
-			case name == "LedgerOp.account", name == "LegCall.account":
+			case name == "LedgerOp.account", name == "LegCall.account", name == "TransferLink.account":
 				expect(clientWith(Grant{LedgerWrite, "m/"}), "m/{00000001}", true)
 				expect(clientWith(Grant{Write, "m/"}), "m/{00000001}", true)
 				expect(clientWith(Grant{LedgerWrite, "m/"}), "z/{00000001}", false)

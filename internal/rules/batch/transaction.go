@@ -8,6 +8,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 // TransactionOf returns b's Transaction if b is nothing else, and otherwise nil.
@@ -55,7 +56,7 @@ func OnlyReads(t *api.Transaction) bool {
 
 // Groups returns the key group of each part of t, or why t is invalid. They share t's memory.
 func Groups(t *api.Transaction) ([][]byte, error) {
-	if n := len(t.Parts); n == 0 || n > MaxParts {
+	if n := len(t.Parts); n == 0 || n > MaxParts && (LegOf(t.Parts[0]) == nil || n > account.MaxLegs+account.MaxClaims) {
 		return nil, fmt.Errorf("the transaction has %d parts, and must have from 1 to %d, each for one key group", n, MaxParts)
 	}
 	groups, size, names := make([][]byte, 0, len(t.Parts)), 0, 0

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tallybrook.example/leasekeeper/client"
@@ -128,6 +129,11 @@ func (b *Bank) readEntries(ctx context.Context, kv client.Requester, books Books
 	return entries, err
 }
 
+func regionOf(leg ledger.Leg) string {
+	region, _, _ := strings.Cut(leg.Merchant.Region, "/")
+	return region
+}
+
 type entriesByID map[ledger.Merchant]map[string]ledger.Entry
 
 // take removes a call's entries, and judges them. Since each call's legs add up to zero, so does all that it takes.
@@ -140,7 +146,7 @@ func (entries entriesByID) take(c *call, asOf time.Time) error {
 		}
 		delete(entries[leg.Merchant], t.ID)
 		switch posted++; {
-		case e.Amount != leg.Amount || !slices.Equal(e.Data, t.Data):
+		case e.Amount != leg.Amount || !slices.Equal(e.Data, t.Data) && (!e.DataElsewhere || regionOf(leg) == regionOf(t.Legs[0])):
 			return broken("%s asked for %d in %s, and posted %d with the data %q", c.name, leg.Amount, leg.Merchant.Name(), e.Amount, e.Data)
 		case e.Balance < floor && !c.mended:
 			return broken("%s left %s at %d, below its floor of %d", c.name, leg.Merchant.Name(), e.Balance, floor)

@@ -86,7 +86,7 @@ func drawData(r *rand.PCG) []byte {
 func intact(m ledger.Merchant, e ledger.Entry) bool {
 	if isPayment(e.ID) {
 		amount, fee, data := paymentWithID(e.ID)
-		return slices.Contains([]int64{-amount, amount, amount - fee, fee}, e.Amount) && bytes.Equal(e.Data, data)
+		return slices.Contains([]int64{-amount, amount, amount - fee, fee}, e.Amount) && (bytes.Equal(e.Data, data) || e.DataElsewhere && e.Amount >= 0)
 	}
 	if len(e.ID) != idLength || !strings.HasPrefix(e.ID, idMark) {
 		return true

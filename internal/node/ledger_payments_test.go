@@ -1,0 +1,81 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/ledgerapi"
+	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/rules/auth"
+	"tallybrook.example/leasekeeper/ledger"
+)
+
+func TestAPaymentIsShownAndReversedOnlyWithTheRightsToItsAccounts(t *testing.T) {
+	t.Parallel()
+	s, ctx := newSecured(t), t.Context()
+	ledgerOf := func(who holder) *ledger.Ledger {
+		kv := value(client.Dial(ctx, []string{s.nodes[0].cfg.Addr}, client.Options{TLS: who.Dialing()}))
+		t.Cleanup(func() { must(t, kv.Close()) })
+		return ledger.New(kv)
+	}
+	operator, checkout := ledgerOf(s.admin), s.issue("checkout", certs.Client, auth.Grant{Right: auth.LedgerWrite, Prefix: "east/"})
+	shop, buyer, far := ledger.Merchant{Region: "east", Number: 1}, ledger.Merchant{Region: "east", Number: 2}, ledger.Merchant{Region: "west", Number: 3}
+	for _, m := range []ledger.Merchant{shop, buyer, far} {
+		value(operator.Open(ctx, m, "EUR"))
+	}
+	sale := func(id string, from, to ledger.Merchant) ledger.Transfer {
+		return ledger.Transfer{ID: id, Refs: []string{id}, Legs: []ledger.Leg{{Merchant: from, Amount: -10}, {Merchant: to, Amount: 10}}}
+	}
+	value(operator.Transfer(ctx, sale("inbound", far, shop)))
+	value(operator.Transfer(ctx, sale("outbound", shop, far)))
+
+	for name, books := range map[string]*ledger.Ledger{"calls": ledgerOf(checkout), "keys": ledgerOf(s.issue("raw", certs.Client, auth.Grant{Right: auth.Write, Prefix: "east/"}))} {
+		value(books.Transfer(ctx, sale(name, buyer, shop)))
+		value(books.Reverse(ctx, shop, name, ledger.Transfer{ID: name + " back"}))
+		if p := value(books.GetTransferByRef(ctx, name)); len(p.Reversals) != 1 {
+			t.Errorf("with the right to %s, found %+v", name, p)
+		}
+		for what, err := range map[string]error{
+			"by reference": second(books.GetTransferByRef(ctx, "inbound")), "by ID": second(books.GetTransfer(ctx, shop, "inbound")),
+			"reversing": second(books.Reverse(ctx, shop, "outbound", ledger.Transfer{ID: "r"})),
+		} {
+			if !errors.Is(err, client.ErrDenied) {
+				t.Errorf("with the right to %s, %s got %v", name, what, err)
+			}
+		}
+	}
+
+	service, own := api.NewLedgerClient(s.conn(checkout.Dialing, 0)), ledgerapi.Merchant(shop)
+	back := &api.ReverseRequest{Merchant: own, Of: "outbound", Transfer: &api.LedgerTransferRequest{Id: "r"}}
+	for what, err := range map[string]error{
+		"by reference": second(service.GetTransfer(ctx, &api.GetTransferRequest{Ref: "inbound"})),
+		"by ID":        second(service.GetTransfer(ctx, &api.GetTransferRequest{Merchant: own, Id: "inbound"})),
+		"reversing":    second(service.Reverse(ctx, back)),
+	} {
+		if status.Code(err) != codes.PermissionDenied {
+			t.Errorf("in the service, %s got %v", what, err)
+		}
+	}
+	find := func(ref string) *api.BatchCall {
+		return &api.BatchCall{Call: &api.BatchCall_Payment{Payment: &api.GetTransferRequest{Ref: ref}}}
+	}
+	for way, send := range s.batchWays(checkout) {
+		answers := value(send(tagged(find("outbound"), find("inbound"), find("none"), &api.BatchCall{Call: &api.BatchCall_Reverse{Reverse: back}})))
+		if got := fmt.Sprint(len(answers[0].GetPayment().GetLegs()), answers[1].GetError().GetName(), answers[2].GetError().GetName(), answers[3].GetError().GetName()); got != "2deniednot-founddenied" {
+			t.Errorf("a batch by %s got %v", way, answers)
+		}
+	}
+	eventually(t, func() error {
+		if logs := s.auditLogs(); !regexp.MustCompile(`"command".*"checkout".*Ledger/Reverse`).Match(logs) {
+			return fmt.Errorf("no record is of the reversal:\n%s", logs)
+		}
+		return nil
+	})
+}
