@@ -16,8 +16,8 @@ import (
 // no caller's clock decides anything, and no answer is undone if the store's clock steps back.
 
 const (
-	// expiredPerBatch holds take 13 of a batch's 1,024 operations each.
-	expiredPerBatch = 75
+	// expiredPerBatch holds take 10 of a batch's 1,024 operations each.
+	expiredPerBatch = 100
 	// expiredPerRead is how many are read at a time, and ended by batches that are in flight together.
 	expiredPerRead = 2000
 	// clockAllowance is how far the caller's clock may be behind the store's before that costs a second read.
@@ -161,20 +161,31 @@ func (l *Ledger) expire(ctx context.Context, m Merchant, holds []storedHold) err
 
 // expireAsRead is expire for one batch. It returns the holds that it has left, since their amounts have changed.
 func (l *Ledger) expireAsRead(ctx context.Context, m Merchant, holds []storedHold) (changed []storedHold, _ error) {
-	var ends []client.Op
-	for _, h := range holds {
-		ends = append(ends, m.keys().endHold(h, HoldExpired)...)
-	}
-	result, err := l.kv.Do(ctx, client.Batch{Then: ends})
-	for i := 0; i < len(holds) && err == nil; i++ {
-		if deletion := result.Ops[2*i+1].Batch; !deletion.Succeeded {
-			var now storedHold
-			if now, err = m.parseHold(holds[i].id, deletion.Results[0]); now.expires == holds[i].expires && now.amount > 0 {
-				changed = append(changed, now)
-			}
+	k, ends := m.keys(), make([]client.Op, len(holds))
+	for i, h := range holds {
+		if ends[i] = k.endHold(h, HoldExpired); h.amount == 0 {
+			ends[i] = client.Nested(client.Batch{Then: k.deleteHold(h)}) // It has been captured.
 		}
 	}
-	return changed, err
+	result, err := l.kv.Do(ctx, client.Batch{Then: ends})
+	if err != nil {
+		return nil, err
+	}
+	for i, h := range holds {
+		if end := result.Ops[i].Batch; end.Succeeded || end.Results[0].Batch.Succeeded {
+			continue
+		}
+		found, err := l.get(ctx, k.id(openHolds, h.id))
+		if err != nil {
+			return nil, err
+		}
+		if now, err := m.parseHold(h.id, found.Ops[0]); err != nil {
+			return nil, err
+		} else if now.expires == h.expires {
+			changed = append(changed, now)
+		}
+	}
+	return changed, nil
 }
 
 // unexpiredHold reads one hold, and ends it if it has expired.

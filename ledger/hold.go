@@ -177,7 +177,7 @@ func (s *settlement) capture(ctx context.Context) ([]Receipt, error) {
 	receipts, err := s.run(ctx, !s.typed || !s.guessCurrencies())
 	if err == nil && receipts[s.order.payer].Repeat && held.amount > 0 && !s.order.keepOpen {
 		// A restore of part of the account may have brought the hold back without its end, and it would pay again.
-		_, err = s.l.kv.Do(ctx, client.Batch{Then: payer.endHold(*held, HoldCaptured)})
+		_, err = s.l.kv.Do(ctx, client.Batch{Then: []client.Op{payer.endHold(*held, HoldCaptured)}})
 	}
 	if err != nil {
 		return nil, err
@@ -202,7 +202,7 @@ func (l *Ledger) Void(ctx context.Context, m Merchant, holdID string) error {
 		} else if state != HoldOpen {
 			return m.holdEnded(holdID, state)
 		}
-		if result, err := l.kv.Do(ctx, client.Batch{Then: m.keys().endHold(stored, HoldVoided)}); err != nil || result.Ops[0].Batch.Succeeded {
+		if result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{m.keys().endHold(stored, HoldVoided)}}); err != nil || result.Ops[0].Batch.Succeeded {
 			return err
 		}
 	}

@@ -91,21 +91,17 @@ func (k keys) deleteHold(h storedHold) []client.Op {
 	return []client.Op{client.Delete(k.id(openHolds, h.id)), client.Delete(k.due(h.expires, h.id))}
 }
 
-// endHold returns two operations. The first frees all of a hold, on condition that it is open and as it was read.
-// The second deletes a hold that reserves nothing, and otherwise gets it.
-func (k keys) endHold(h storedHold, end HoldState) []client.Op {
-	amount, expires := k.hold(h.id, holdAmountField), k.hold(h.id, holdExpiresField)
-	// A restore of part of the account can leave a key that is due at another time than its hold.
+// endHold returns the operation that frees all of an open hold and deletes it, on condition that it is as it was read.
+// Otherwise its one result is of a batch, which succeeds unless the hold is still due at the same time.
+func (k keys) endHold(h storedHold, end HoldState) client.Op {
+	expires := k.hold(h.id, holdExpiresField)
+	// A restore of part of the account can leave a key that is due without its hold.
 	stray := client.Batch{If: []client.Condition{expires.Is(client.NotEqual, h.expires)}, Then: []client.Op{client.Delete(k.due(h.expires, h.id))}}
-	return []client.Op{
-		client.Nested(client.Batch{
-			If:   []client.Condition{k.stillOpen(h), amount.Is(client.Greater, 0), expires.Is(client.Equal, h.expires)},
-			Then: append(k.release(h, end), k.funds(availableField).Add(h.amount), amount.Add(-h.amount)),
-		}),
-		client.Nested(client.Batch{
-			If: []client.Condition{amount.Is(client.Equal, 0)}, Then: k.deleteHold(h), Else: []client.Op{client.Get(k.id(openHolds, h.id)), client.Nested(stray)},
-		}),
-	}
+	return client.Nested(client.Batch{
+		If:   []client.Condition{k.stillOpen(h), expires.Is(client.Equal, h.expires)},
+		Then: append(append(k.release(h, end), k.funds(availableField).Add(h.amount)), k.deleteHold(h)...),
+		Else: []client.Op{client.Nested(stray)},
+	})
 }
 
 // findHold returns a hold's state, or ErrNoHold.

@@ -29,7 +29,7 @@ func (s market) wantFunds(balance, held int64) {
 // Each call is made by a Ledger that has yet to learn of the hold.
 func TestNothingSpendsWhatIsHeld(t *testing.T) {
 	s, ctx := newMarket(t), t.Context()
-	want := HoldReceipt{State: HoldOpen, Expires: noonOf(monday).Add(time.Minute).UTC()}
+	want := HoldReceipt{State: HoldOpen, Held: 600, Expires: noonOf(monday).Add(time.Minute).UTC()}
 	if got, err := s.ledger(nil).Hold(ctx, buyer, order("a", 600)); err != nil || got != want {
 		t.Fatalf("got %+v, %v", got, err)
 	}

@@ -3,8 +3,10 @@ package node
 import (
 	"errors"
 	"fmt"
+	"math"
 	"regexp"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -78,4 +80,82 @@ func TestAPaymentIsShownAndReversedOnlyWithTheRightsToItsAccounts(t *testing.T) 
 		}
 		return nil
 	})
+}
+
+func TestOnlyAFeedThatAsksHasTheChangesThatMakeNoEntry(t *testing.T) {
+	t.Parallel()
+	s, ctx := newSecured(t), t.Context()
+	kv := value(client.Dial(ctx, []string{s.nodes[0].cfg.Addr}, client.Options{TLS: s.admin.Dialing()}))
+	t.Cleanup(func() { must(t, kv.Close()) })
+	books, service := ledger.New(kv), api.NewLedgerClient(s.conn(s.admin.Dialing, 0))
+	shop, buyer := ledger.Merchant{Region: "east", Number: 1}, ledger.Merchant{Region: "west", Number: 2}
+	value(books.Open(ctx, shop, "EUR"))
+	cursor := value(books.TrialBalance(ctx, "")).Mark.Cursor
+
+	value(books.Post(ctx, buyer, ledger.Posting{ID: "in", Amount: 100}))
+	value(books.OpenWithFloor(ctx, buyer, "EUR", 0))
+	pay := func(id string, amount int64) ledger.Transfer {
+		return ledger.Transfer{ID: id, Legs: []ledger.Leg{{Merchant: buyer, Amount: -amount}, {Merchant: shop, Amount: amount}}}
+	}
+	// Each call is made twice, and the declines are among the events.
+	for _, call := range []func() error{
+		func() error {
+			return second(books.Hold(ctx, buyer, ledger.Hold{ID: "big", Amount: 101, For: time.Hour}))
+		},
+		func() error {
+			return second(books.Hold(ctx, buyer, ledger.Hold{ID: "brief", Amount: 1, For: time.Millisecond}))
+		},
+		func() error { time.Sleep(2 * time.Millisecond); return second(books.Account(ctx, buyer)) },
+		func() error { return second(books.Hold(ctx, buyer, ledger.Hold{ID: "h", Amount: 50, For: time.Hour})) },
+		func() error {
+			return second(books.AdjustHold(ctx, buyer, ledger.Adjustment{ID: "no", Hold: "h", Amount: 101}))
+		},
+		func() error {
+			return second(books.AdjustHold(ctx, buyer, ledger.Adjustment{ID: "yes", Hold: "h", Amount: 60}))
+		},
+		func() error { return second(books.CapturePart(ctx, buyer, "h", pay("part", 10))) },
+		func() error { return books.Void(ctx, buyer, "h") },
+		func() error { return second(books.Transfer(ctx, pay("much", 91))) },
+		func() error {
+			return second(books.Hold(ctx, buyer, ledger.Hold{ID: "rest", Amount: 90, For: time.Hour}))
+		},
+		func() error { return second(books.Capture(ctx, buyer, "rest", pay("rest", 90))) },
+		func() error { return second(books.Close(ctx, buyer)) },
+		func() error { return second(books.Archive(ctx, buyer, 1)) },
+	} {
+		for range 2 {
+			if err := call(); !errors.Is(err, ledger.ErrDeclined) {
+				must(t, err)
+			}
+		}
+	}
+	last := ledger.Merchant{Region: "west", Number: 3}
+	value(books.Post(ctx, last, ledger.Posting{ID: "end"}))
+
+	for events, want := range map[bool]string{
+		false: "[]",
+		true: "[opened:0 opened:EUR0 hold-declined:big0 hold-placed:brief1 hold-expired:brief0 hold-placed:h50 adjustment-declined:no0 hold-changed:h60 " +
+			"hold-changed:h50 hold-voided:h0 declined:much0 hold-placed:rest90 hold-captured:rest0 closed:0]",
+	} {
+		feed, got := value(service.Feed(ctx, &api.LedgerFeedRequest{Prefix: "west/", Cursor: cursor, Events: events, MaxLagMillis: 1000})), []string{}
+		for ended := int64(math.MaxInt64); ; {
+			resp := value(feed.Recv())
+			for _, e := range resp.Events {
+				if e.Merchant.Number == buyer.Number {
+					got = append(got, fmt.Sprint(e.Kind, ":", e.Id, e.Currency, e.Held))
+				}
+			}
+			for _, e := range resp.Entries {
+				if e.Entry.Id == "end" {
+					ended = e.CommitTime
+				}
+			}
+			if resp.Mark.GetTime() >= ended {
+				break
+			}
+		}
+		if fmt.Sprint(got) != want {
+			t.Errorf("got %v, want %s", got, want)
+		}
+	}
 }
