@@ -383,7 +383,10 @@ type PlacementPolicy struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Prefix []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// The home region first, then where leases go when it has no healthy replica.
-	Regions       []string `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
+	Regions []string `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
+	// No copy of the keys may be in any other region, even if a range must then do with fewer replicas.
+	// It also binds the longer prefixes that do not set it themselves.
+	Only          bool `protobuf:"varint,3,opt,name=only,proto3" json:"only,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,6 +433,13 @@ func (x *PlacementPolicy) GetRegions() []string {
 		return x.Regions
 	}
 	return nil
+}
+
+func (x *PlacementPolicy) GetOnly() bool {
+	if x != nil {
+		return x.Only
+	}
+	return false
 }
 
 type RegionRoundTrip struct {
@@ -976,6 +986,7 @@ type NodeSummary struct {
 	// Missing if the node did not answer, and then error says why.
 	Vitals        *NodeVitals `protobuf:"bytes,3,opt,name=vitals,proto3" json:"vitals,omitempty"`
 	Error         string      `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	Zone          string      `protobuf:"bytes,5,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1034,6 +1045,13 @@ func (x *NodeSummary) GetVitals() *NodeVitals {
 func (x *NodeSummary) GetError() string {
 	if x != nil {
 		return x.Error
+	}
+	return ""
+}
+
+func (x *NodeSummary) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -3115,7 +3133,9 @@ type SurveyRequest struct {
 	// What nodes have just said that they do not hear.
 	Cuts []*CutLink `protobuf:"bytes,6,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	// With about, also select the ranges that have a replica on one of these nodes.
-	Predecessors  []uint32 `protobuf:"varint,7,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
+	Predecessors []uint32 `protobuf:"varint,7,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
+	// Some keys under the prefix are confined, so also ask what the node's files may have of them.
+	Confined      bool `protobuf:"varint,8,opt,name=confined,proto3" json:"confined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3197,6 +3217,13 @@ func (x *SurveyRequest) GetPredecessors() []uint32 {
 		return x.Predecessors
 	}
 	return nil
+}
+
+func (x *SurveyRequest) GetConfined() bool {
+	if x != nil {
+		return x.Confined
+	}
+	return false
 }
 
 // CutLink says that one node does not hear another, with which it shares ranges.
@@ -3744,10 +3771,11 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x10began_unix_nanos\x18\x04 \x01(\x03R\x0ebeganUnixNanos\x121\n" +
 	"\x15ids_before_unix_nanos\x18\x05 \x01(\x03R\x12idsBeforeUnixNanos\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x06 \x01(\tR\tclusterId\"C\n" +
+	"cluster_id\x18\x06 \x01(\tR\tclusterId\"W\n" +
 	"\x0fPlacementPolicy\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x18\n" +
-	"\aregions\x18\x02 \x03(\tR\aregions\"C\n" +
+	"\aregions\x18\x02 \x03(\tR\aregions\x12\x12\n" +
+	"\x04only\x18\x03 \x01(\bR\x04only\"C\n" +
 	"\x0fRegionRoundTrip\x12\f\n" +
 	"\x01a\x18\x01 \x01(\tR\x01a\x12\f\n" +
 	"\x01b\x18\x02 \x01(\tR\x01b\x12\x14\n" +
@@ -3784,12 +3812,13 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\vMissingKeys\x12+\n" +
 	"\x05space\x18\x01 \x01(\x0e2\x15.leasekeeper.v1.SpaceR\x05space\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\"\xb6\x01\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\"\xca\x01\n" +
 	"\vNodeSummary\x12/\n" +
 	"\x04node\x18\x01 \x01(\v2\x1b.leasekeeper.v1.NodeAddressR\x04node\x12,\n" +
 	"\x04mark\x18\x02 \x01(\x0e2\x18.leasekeeper.v1.NodeMarkR\x04mark\x122\n" +
 	"\x06vitals\x18\x03 \x01(\v2\x1a.leasekeeper.v1.NodeVitalsR\x06vitals\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error\"\x9f\x02\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error\x12\x12\n" +
+	"\x04zone\x18\x05 \x01(\tR\x04zone\"\x9f\x02\n" +
 	"\n" +
 	"NodeVitals\x12\x1b\n" +
 	"\tnot_ready\x18\x01 \x01(\tR\bnotReady\x12\x1b\n" +
@@ -3943,7 +3972,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\rPulseResponse\x122\n" +
 	"\x06vitals\x18\x01 \x01(\v2\x1a.leasekeeper.v1.NodeVitalsR\x06vitals\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\x04R\x06system\x12\x12\n" +
-	"\x04away\x18\x03 \x01(\x04R\x04away\"\x97\x02\n" +
+	"\x04away\x18\x03 \x01(\x04R\x04away\"\xb3\x02\n" +
 	"\rSurveyRequest\x12\x14\n" +
 	"\x05about\x18\x01 \x01(\rR\x05about\x12\x1b\n" +
 	"\x06prefix\x18\x02 \x01(\fH\x00R\x06prefix\x88\x01\x01\x12:\n" +
@@ -3951,7 +3980,8 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\rrules_version\x18\x04 \x01(\x04R\frulesVersion\x12\x16\n" +
 	"\x06silent\x18\x05 \x03(\rR\x06silent\x12+\n" +
 	"\x04cuts\x18\x06 \x03(\v2\x17.leasekeeper.v1.CutLinkR\x04cuts\x12\"\n" +
-	"\fpredecessors\x18\a \x03(\rR\fpredecessorsB\t\n" +
+	"\fpredecessors\x18\a \x03(\rR\fpredecessors\x12\x1a\n" +
+	"\bconfined\x18\b \x01(\bR\bconfinedB\t\n" +
 	"\a_prefix\"-\n" +
 	"\aCutLink\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\rR\x04from\x12\x0e\n" +

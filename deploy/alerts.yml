@@ -165,6 +165,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps {{ $value }} copies that may have writes which the cluster lacks. Run: leasekeeper recover"
 
+      - alert: LeasekeeperDataOutsideItsRegions
+        expr: leasekeeper_outside_spans > 0
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} may have a copy of keys that belong only in other regions. Run: leasekeeper status"
+
       - alert: LeasekeeperRepairStuck
         expr: leasekeeper_damaged_replicas > 0 and increase(leasekeeper_refills_total[10m]) == 0
         for: 10m

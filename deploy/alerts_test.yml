@@ -493,6 +493,19 @@ tests:
             exp_annotations: {summary: "a keeps 2 copies that may have writes which the cluster lacks. Run: leasekeeper recover"}
       - {eval_time: 3m, alertname: LeasekeeperHistoriesConflicted, exp_alerts: []}
 
+  - name: a copy outside its regions pages unless it is soon erased
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_outside_spans{instance="quick"}', values: '1x5 0x10'}
+      - {series: 'leasekeeper_outside_spans{instance="stuck"}', values: '1x15'}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: LeasekeeperDataOutsideItsRegions, exp_alerts: []}
+      - eval_time: 11m
+        alertname: LeasekeeperDataOutsideItsRegions
+        exp_alerts:
+          - exp_labels: {severity: page, instance: stuck}
+            exp_annotations: {summary: "stuck may have a copy of keys that belong only in other regions. Run: leasekeeper status"}
+
   - name: a long repair is fine while it makes progress
     interval: 1m
     input_series:

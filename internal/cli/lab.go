@@ -116,6 +116,7 @@ node's 'start' command from now on.`,
 	flags := cmd.Flags()
 	flags.IntVar(&opts.Nodes, "nodes", 0, "how many nodes, from 5")
 	flags.IntVar(&opts.Ranges, "ranges", 0, "how many user ranges of 75 merchants, a multiple of 3")
+	flags.IntVar(&opts.Zones, "zones", 0, "how many zones each region has, to which its nodes are dealt in turn (default none)")
 	flags.Var(&rtt, "rtt", "round trips east-central, east-west and central-west, or 0 for no delay")
 	flags.IntVar(&opts.Port, "port", 0, fmt.Sprintf("the first port, of three for each node (default %d)", lab.DefaultPort))
 	flags.BoolVar(&opts.TLS, "tls", false, "make a new lab use mutual TLS, with certificates in DIR/certs")

@@ -35,6 +35,7 @@ func newLedgerCommand() *cobra.Command {
 		newLedgerReconcileCommand(),
 		newLedgerTrialBalanceCommand(),
 		newLedgerCloseCommand(),
+		newLedgerMoveCommand(),
 		newLedgerFreezeCommand(),
 		newLedgerUnfreezeCommand(),
 		newLedgerLowerFloorCommand(),

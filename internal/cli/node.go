@@ -34,6 +34,7 @@ const (
 type nodeRow struct {
 	ID     uint32 `json:"id"`
 	Region string `json:"region"`
+	Zone   string `json:"zone,omitempty"`
 	Addr   string `json:"addr"`
 	State  string `json:"state"`
 	Mark   string `json:"mark,omitempty"`
@@ -41,6 +42,14 @@ type nodeRow struct {
 	Detail string `json:"detail,omitempty"`
 	// nodeVitals is nil if the node did not answer.
 	*nodeVitals
+}
+
+// place is the node's region, and after it any zone.
+func (n nodeRow) place() string {
+	if n.Zone == "" {
+		return blob(n.Region).String()
+	}
+	return fmt.Sprintf("%s (%s)", blob(n.Region), blob(n.Zone))
 }
 
 type nodeVitals struct {
@@ -61,7 +70,7 @@ func newNodeRows(resp *api.StatusResponse) []nodeRow {
 	var rows []nodeRow
 	for _, n := range resp.GetNodes() {
 		row := nodeRow{
-			ID: n.GetNode().GetId(), Region: n.GetNode().GetRegion(), Addr: n.GetNode().GetAddr(),
+			ID: n.GetNode().GetId(), Region: n.GetNode().GetRegion(), Zone: n.GetZone(), Addr: n.GetNode().GetAddr(),
 			Mark: markNames[n.GetMark()], State: "no answer", Detail: n.GetError(),
 		}
 		if v := n.GetVitals(); v != nil {
@@ -107,7 +116,7 @@ func newNodeListCommand() *cobra.Command {
 				if n.Detail != "" {
 					state += ": " + safeLines(n.Detail)
 				}
-				fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\n", n.ID, blob(n.Region), blob(n.Addr), vitals, state)
+				fmt.Fprintf(w, "%d\t%s\t%s\t%s\t%s\n", n.ID, n.place(), blob(n.Addr), vitals, state)
 			}
 		})
 	}

@@ -4,11 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"tallybrook.example/leasekeeper/internal/ops/backup"
+	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
 
 func newRestoreCommand() *cobra.Command {
@@ -42,7 +44,7 @@ before the cluster is created, run them all with --check first.
 	flags.addShard(cmd)
 	nodes := cmd.Flags().Uint32("nodes", 0, "wait for this many nodes (default those that --join names)")
 	check := cmd.Flags().Bool("check", false, "only check the backup, with no cluster")
-	noPlacement := cmd.Flags().Bool("no-placement", false, "leave out the placement policies, for a cluster with other regions")
+	noPlacement := cmd.Flags().Bool("no-placement", false, "leave out the placement policies but those set with --only, for a cluster with other regions")
 	partial := cmd.Flags().Bool("partial", false, "restore a partial backup, whose missing keys will be unavailable")
 	mixed := cmd.Flags().Bool("mixed-moments", false, "restore a backup that version 0.1 made, whose ranges are from different moments")
 	revoked := cmd.Flags().StringArray("revoked", nil, "also apply the revocations that 'cert revoke' saved in this `DIR` (can be repeated)")
@@ -111,7 +113,7 @@ before the cluster is created, run them all with --check first.
 
 		layout := source.Layout()
 		if *noPlacement {
-			layout.Policies, layout.Nearness = nil, nil
+			layout.Policies, layout.Nearness = slices.DeleteFunc(slices.Clone(layout.Policies), func(p placement.Policy) bool { return !p.Only }), nil
 		}
 		req := layout.Proto()
 		req.Nodes, req.Restore.BeganUnixNanos, req.Restore.IdsBeforeUnixNanos = *nodes, time.Now().UnixNano(), source.IDsBefore

@@ -91,6 +91,7 @@ current, or after 'node confirm'.`,
 	flags.StringVar(&cfg.Advertise, "advertise", "", "where others reach --addr (default --addr)")
 	flags.StringVar(&cfg.HTTP, "http", "", "where leases, metrics, probes and the ledger's JSON calls are served (default nowhere)")
 	flags.StringVar(&cfg.Region, "region", "default", "the node's region, fixed by the directory's first start")
+	flags.StringVar(&cfg.Zone, "zone", "", "the part of its region that fails together, so that a range's replicas avoid sharing it")
 	flags.Var(&join, "join", "other nodes' addresses, which may include this one's")
 	flags.StringVar(&cfg.Certs, "certs", "", "a directory with ca.crt, node.crt and node.key, for mutual TLS on both ports")
 	flags.BoolVar(&cfg.Insecure, "insecure", false, "allow addresses other than loopback without certificates")

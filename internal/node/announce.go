@@ -14,6 +14,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/net/peerpb"
@@ -34,6 +35,15 @@ func (m *member) misrecorded() bool {
 	return self.Addr != m.advertise || self.Gone()
 }
 
+// zone returns the one that the node's record should have. Release 0.4 would move replicas without regard to it.
+func (m *member) zone() string {
+	if m.version.Allows(version.Residency) {
+		return m.cfg.Zone
+	}
+	self, _ := m.tracker.View().Node(m.id.Node)
+	return self.Zone
+}
+
 // announce keeps the node's record true, and the node in touch with its cluster.
 func (m *member) announce(ctx context.Context) {
 	var gossiping sync.WaitGroup
@@ -47,13 +57,13 @@ func (m *member) announce(ctx context.Context) {
 			return err
 		}
 		// Until peers have had their say, this may be an old copy of a node that runs elsewhere.
-		if !m.misrecorded() || !m.store.Monitor.Status().Vetted {
+		if self, _ := m.tracker.View().Node(m.id.Node); !m.misrecorded() && self.Zone == m.zone() || !m.store.Monitor.Status().Vetted {
 			return nil
 		}
 		if err := m.lobby.formation.CheckOwnAddress(ctx); err != nil {
 			return err
 		}
-		_, err := m.tracker.Register(ctx, membership.Applicant{Directory: m.id.Directory, Addr: m.advertise, Region: m.id.Region})
+		_, err := m.tracker.Register(ctx, membership.Applicant{Directory: m.id.Directory, Addr: m.advertise, Region: m.id.Region, Zone: m.zone()})
 		return err
 	})
 }
@@ -178,6 +188,9 @@ func (f memberFormation) Join(ctx context.Context, req *peerpb.JoinRequest) (*pe
 	}
 	applicant := membership.Applicant{
 		Directory: req.Self.GetDirectory(), Addr: req.Self.GetAddr(), Region: req.Self.GetRegion(), Replaces: ranges.NodeID(req.Replaces),
+	}
+	if f.version.Allows(version.Residency) {
+		applicant.Zone = req.Self.GetZone()
 	}
 	applicant.Replaces = f.tracker.View().Predecessor(applicant, req.FormerDirectory)
 	req.Replaces = uint32(applicant.Replaces)

@@ -33,6 +33,8 @@ type Config struct {
 	HTTP string
 	// Region is fixed by the directory's first start.
 	Region string
+	// Zone may be empty, and may change from one start to the next.
+	Zone string
 	// Join lists other nodes' addresses. It may include this node's own.
 	Join []string
 	// Certs is a directory with ca.crt, node.crt and node.key, which put mutual TLS
@@ -130,5 +132,5 @@ func (c *Config) settle() error {
 			return fmt.Errorf("--join: %w", err)
 		}
 	}
-	return placement.CheckRegion(c.Region)
+	return errors.Join(placement.CheckRegion(c.Region), placement.CheckZone(c.Zone))
 }

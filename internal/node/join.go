@@ -28,7 +28,7 @@ func (p *process) findCluster(ctx context.Context, l *lobby, loss error) (*membe
 	id := p.dir.Identity()
 	view := p.cachedView(id.Cluster)
 	cfg := formation.Config{
-		Self: &peerpb.Candidate{Directory: id.Directory, Addr: p.advertise, Region: id.Region, LatestVersion: uint32(version.Latest)},
+		Self: &peerpb.Candidate{Directory: id.Directory, Addr: p.advertise, Region: id.Region, Zone: p.cfg.Zone, LatestVersion: uint32(version.Latest)},
 		Join: slices.Clone(p.cfg.Join), Cluster: id.Cluster, Replaces: uint32(id.Replaces),
 		Promise: p.savePlan, Dial: p.endpoint.Stranger, MayJoin: p.endpoint.CheckFinal, Afresh: p.endpoint.Afresh, Clock: p.cfg.Clock,
 	}

@@ -137,7 +137,7 @@ func (l *lobby) Init(stream api.Admin_InitServer) error {
 	cluster, created, err := l.formation.Init(ctx, int(req.Nodes), func(cluster string, waiting []*peerpb.Candidate) ([]byte, error) {
 		nodes := make([]bootstrap.Node, len(waiting))
 		for i, c := range waiting {
-			nodes[i] = bootstrap.Node{Directory: c.GetDirectory(), Addr: c.GetAddr(), Region: c.GetRegion()}
+			nodes[i] = bootstrap.Node{Directory: c.GetDirectory(), Addr: c.GetAddr(), Region: c.GetRegion(), Zone: c.GetZone()}
 		}
 		layout := bootstrap.LayoutFromProto(req)
 		layout.Version = commonVersion(waiting)

@@ -101,8 +101,15 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	local := admin.NewLocal(m.id.Node, m.shown(), m.tracker.View)
 	local.RangeBytes = m.cfg.Limits.RangeBytes
 	local.OnConfirm, local.Disks = m.confirm, disks{&m.blockages, &m.space}
-	operators := admin.New(admin.Config{
-		Node: m.id.Node, Local: local, Members: m.tracker, Conn: m.transport.ControlConn, NextRangeID: m.rangeIDs.Next,
+	var operators *admin.Service
+	m.eraser = m.newEraser(func() *admin.Service { return operators })
+	local.Outside = m.eraser.Outside
+	m.web.ShowOutside(func() int {
+		outside, _ := m.eraser.Outside()
+		return len(outside.Spans())
+	})
+	operators = admin.New(admin.Config{
+		Node: m.id.Node, Local: local, Members: m.tracker, Version: m.version, Conn: m.transport.ControlConn, NextRangeID: m.rangeIDs.Next,
 	})
 	feeds := m.serveFeeds(s)
 	books := m.registerPublic(s.Clients, m.id, forUsers, feeds, &m.etcdWrites, operators, namedProbe{m.probe, m.id.Cluster, m.addresses})

@@ -232,7 +232,7 @@ func (m *member) freeSetAside(ctx context.Context, cluster *admin.Service) {
 		if !m.store.Monitor.Status().DiskFull {
 			return nil
 		}
-		return m.deleteUnneeded(ctx, cluster.Remaining, m.preserve)
+		return m.deleteUnneeded(ctx, "the disk is nearly full", cluster.Remaining, m.preserve)
 	})
 }
 
@@ -256,7 +256,7 @@ func (e *examination) obstacle(s datadir.Store) error {
 	return e.unreadable
 }
 
-func (p *process) deleteUnneeded(ctx context.Context, remaining func(context.Context, *api.NodeRef) (*api.RemainingResponse, error),
+func (p *process) deleteUnneeded(ctx context.Context, why string, remaining func(context.Context, *api.NodeRef) (*api.RemainingResponse, error),
 	preserve func(context.Context, datadir.Store) error,
 ) error {
 	stores, err := p.dir.SetAside()
@@ -272,7 +272,7 @@ func (p *process) deleteUnneeded(ctx context.Context, remaining func(context.Con
 			err = errors.Join(err, failure)
 			continue
 		}
-		p.log.Warn("deleting data that was set aside, since the disk is nearly full and no range needs it", "node", s.Node)
+		p.log.Warn("deleting data that was set aside, since "+why+" and no range needs it", "node", s.Node)
 		if err := errors.Join(p.cfg.FS.RemoveAll(s.State), p.cfg.FS.RemoveAll(s.Log)); err != nil {
 			return err
 		}

@@ -35,7 +35,7 @@ func TestSetAsideDataIsDeletedOnlyWhenNoRangeCanNeedIt(t *testing.T) {
 		must(t, err)
 		must(t, errors.Join(dir.Assign("c", 7), disk.WriteFile(fs, "/d/log/x", nil), disk.WriteFile(fs, "/d/state/x", nil), dir.Retire("heir")))
 		p := &process{cfg: Config{FS: fs}, dir: dir, log: slog.New(slog.DiscardHandler)}
-		err = p.deleteUnneeded(t.Context(), func(context.Context, *api.NodeRef) (*api.RemainingResponse, error) { return c.left, c.err },
+		err = p.deleteUnneeded(t.Context(), "the disk is nearly full", func(context.Context, *api.NodeRef) (*api.RemainingResponse, error) { return c.left, c.err },
 			func(context.Context, datadir.Store) error { return c.unsaved })
 		if stores, _ := dir.SetAside(); len(stores) != c.kept || !errors.Is(err, cmp.Or(c.err, c.unsaved)) {
 			t.Errorf("%s: got %v, and %v is left", c.name, err, stores)

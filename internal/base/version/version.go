@@ -57,6 +57,8 @@ const (
 	Tails
 	// FencedCommits lets a leader log its acquisition while the last holder may still be serving.
 	FencedCommits
+	// Residency lets nodes name their zones, and policies confine keys to their regions.
+	Residency
 )
 
 var features = [...]struct {
@@ -72,6 +74,7 @@ var features = [...]struct {
 	WholeGroups:   {"saving the survivors of a key group", V5},
 	Tails:         {"nodes' reports of their tails", V5},
 	FencedCommits: {"fenced commits", V5},
+	Residency:     {"zones, and keeping keys only in their regions", V5},
 }
 
 func (f Feature) String() string { return features[f].name }

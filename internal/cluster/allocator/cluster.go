@@ -153,7 +153,7 @@ func (c *cluster) heirIn(desc *ranges.Descriptor) (heir ranges.NodeID) {
 
 // subject returns a range as placement sees it. A system range is small, and needed whatever the disks have left.
 func (c *cluster) subject(r *stats.Report) placement.Range {
-	subject := placement.Range{Desc: r.Desc, Preferred: c.view.Rules.Table.Preferred(r.Desc)}
+	subject := c.view.Rules.Table.Range(r.Desc)
 	if !r.Desc.System() {
 		subject.Bytes, subject.Load, subject.Holder, subject.Limits = r.Size, r.Load, c.self, c.limits
 		// A lease that is away brings its load only for a while.

@@ -16,8 +16,8 @@ type settled map[kind]bool
 // kind is all that a range's next move depends on, with its size and load to within a factor of two.
 type kind struct {
 	voters [placement.Replicas]ranges.NodeID
-	// policy is the first of its regions, and so is shared by the ranges of one policy.
-	policy            *string
+	// policy and only are the first of its regions and of its confinement, and so are shared by the ranges of one policy.
+	policy, only      *string
 	size, load        int
 	forLoad, forBytes bool
 	// short is set if it is short of a voter, and so may rest for that reason alone.
@@ -36,6 +36,11 @@ func (s settled) plan(r *stats.Report, c *cluster, f *flow) plan {
 	}
 	if len(subject.Preferred) > 0 {
 		k.policy = &subject.Preferred[0]
+	}
+	if len(subject.Only) > 0 {
+		k.only = &subject.Only[0]
+	} else if subject.Only != nil {
+		return planMove(r, c, f, waited{})
 	}
 	for i, member := range r.Desc.Replicas {
 		k.voters[i] = member.Node

@@ -85,7 +85,7 @@ func (s Source) check() error {
 func LayoutFromProto(req *api.InitRequest) Layout {
 	l := Layout{Splits: req.GetSplitKeys(), Source: Source{Backup: req.GetRestore().GetBackupId(), Cluster: req.GetRestore().GetClusterId(), Revision: req.GetRestore().GetRevision()}}
 	for _, p := range req.GetPolicies() {
-		l.Policies = append(l.Policies, placement.Policy{Prefix: p.GetPrefix(), Regions: p.GetRegions()})
+		l.Policies = append(l.Policies, placement.Policy{Prefix: p.GetPrefix(), Regions: p.GetRegions(), Only: p.GetOnly()})
 	}
 	for _, trip := range req.GetRoundTrips() {
 		l.Nearness = append(l.Nearness, placement.RoundTrip{A: trip.GetA(), B: trip.GetB(), Time: time.Duration(trip.GetNanos())})
@@ -100,7 +100,7 @@ func (l Layout) Proto() *api.InitRequest {
 		req.Restore = &api.RestoreSource{BackupId: l.Source.Backup, ClusterId: l.Source.Cluster, Revision: l.Source.Revision}
 	}
 	for _, p := range l.Policies {
-		req.Policies = append(req.Policies, &api.PlacementPolicy{Prefix: p.Prefix, Regions: p.Regions})
+		req.Policies = append(req.Policies, &api.PlacementPolicy{Prefix: p.Prefix, Regions: p.Regions, Only: p.Only})
 	}
 	for _, trip := range l.Nearness {
 		req.RoundTrips = append(req.RoundTrips, &api.RegionRoundTrip{A: trip.A, B: trip.B, Nanos: int64(trip.Time)})

@@ -101,11 +101,15 @@ func (p *parser) split(args []string) (string, error) {
 }
 
 func (p *parser) place(args []string) (string, error) {
+	only := len(args) > 0 && args[len(args)-1] == "--only"
+	if only {
+		args = args[:len(args)-1]
+	}
 	if len(args) < 2 {
-		return "", errors.New("write `place PREFIX REGION[,REGION...]`, with \"\" as the prefix of every key")
+		return "", errors.New("write `place PREFIX REGION[,REGION...] [--only]`, with \"\" as the prefix of every key")
 	}
 	regions := strings.FieldsFunc(strings.Join(args[1:], ","), func(r rune) bool { return r == ',' })
-	policy := placement.Policy{Prefix: []byte(args[0]), Regions: regions}
+	policy := placement.Policy{Prefix: []byte(args[0]), Regions: regions, Only: only}
 	p.layout.Policies = append(p.layout.Policies, policy)
 	return args[0], policy.Validate()
 }

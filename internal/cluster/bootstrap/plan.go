@@ -29,6 +29,7 @@ type Node struct {
 	// Directory is the random name of the node's data directory.
 	Directory    string
 	Addr, Region string
+	Zone         string `json:",omitzero"`
 }
 
 // Plan is a new cluster in full. It has been checked, and never changes.
@@ -76,6 +77,12 @@ func (p *Plan) lay(layout Layout) (err error) {
 		return err
 	}
 	p.source, p.version = layout.Source, cmp.Or(layout.Version, version.Latest)
+	if p.version < version.Residency.Least() {
+		// The earlier release's nodes would deal the replicas without them.
+		for i := range p.nodes {
+			p.nodes[i].Zone = ""
+		}
+	}
 	p.rules.Version, p.rules.Nearness = 1, layout.Nearness
 	p.rules.Restore = placement.Restore{
 		Backup: p.source.Backup, Cluster: p.source.Cluster, Unfinished: p.source.Backup != "", FirstID: p.source.Began, Revision: p.source.Revision, Planned: p.source.Planned,
@@ -83,13 +90,13 @@ func (p *Plan) lay(layout Layout) (err error) {
 	if p.topology, err = p.viewWithoutRanges().Topology(); err != nil {
 		return err
 	}
-	return p.checkRegions()
+	return cmp.Or(p.checkConfinement(), p.checkRegions())
 }
 
 func checkNodes(nodes []Node) error {
 	addrs, directories := map[string]bool{}, map[string]string{}
 	for _, n := range nodes {
-		if err := (membership.Applicant{Directory: n.Directory, Addr: n.Addr, Region: n.Region}).Validate(); err != nil {
+		if err := (membership.Applicant{Directory: n.Directory, Addr: n.Addr, Region: n.Region, Zone: n.Zone}).Validate(); err != nil {
 			return fmt.Errorf("node %d at %q: %w", n.ID, n.Addr, err)
 		}
 		if addrs[n.Addr] {
@@ -141,7 +148,7 @@ func (p *Plan) viewWithoutRanges() *membership.View {
 	for _, n := range p.nodes {
 		v.Version++
 		v.Nodes = append(v.Nodes, membership.Node{
-			ID: n.ID, Directory: n.Directory, Addr: n.Addr, Region: n.Region, Seat: seats[n.Region], Version: v.Version,
+			ID: n.ID, Directory: n.Directory, Addr: n.Addr, Region: n.Region, Zone: n.Zone, Seat: seats[n.Region], Version: v.Version,
 		})
 		seats[n.Region]++
 	}
@@ -165,7 +172,7 @@ func (p *Plan) Descriptors() iter.Seq[*ranges.Descriptor] {
 				if !desc.System() {
 					preferred = p.rules.Table.Preferred(desc)
 				}
-				desc.Replicas = dealer.Deal(preferred)
+				desc.Replicas = dealer.DealWithin(p.rules.Table.Confinement(desc), preferred)
 				if !yield(desc) {
 					return false
 				}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
 
@@ -28,6 +29,23 @@ func (p *Plan) checkRegions() error {
 		}
 	}
 	return p.rules.Nearness.Validate(regions)
+}
+
+// checkConfinement refuses to make a cluster whose confined keys would have to go elsewhere. A restore
+// does without the zones, since its keys are better served from one than not at all.
+func (p *Plan) checkConfinement() error {
+	for _, policy := range p.rules.Table.Policies() {
+		if policy.Only && p.version < version.Residency.Least() {
+			return &version.TooEarlyError{Feature: version.Residency, Active: p.version}
+		}
+		if err := p.topology.CheckNodes(policy); err != nil {
+			return err
+		}
+		if err := p.topology.CheckZones(policy); err != nil && p.source.Backup == "" {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkSpelling refuses regions that differ only in case. They would count as separate, so one

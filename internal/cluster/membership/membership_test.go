@@ -155,7 +155,11 @@ func TestViewFollowsChanges(t *testing.T) {
 	saved, err := membership.DecodeView(follower.View().Encode())
 	c.ok(err)
 	node, _ := saved.Node(3)
-	if got := fmt.Sprintf("%q", saved.Rules.Table.Policies()); !node.Draining || got != `[{"" ["west" "east"]} {"b\xff{1}" ["west" "east"]}]` {
+	var got string
+	for _, p := range saved.Rules.Table.Policies() {
+		got += fmt.Sprintf("{%q %q %v}", p.Prefix, p.Regions, p.Only)
+	}
+	if !node.Draining || got != `{"" ["west" "east"] false}{"b\xff{1}" ["west" "east"] false}` {
 		t.Errorf("got %+v and %s", node, got)
 	}
 	if !bytes.Equal(saved.Encode(), operator.View().Encode()) {

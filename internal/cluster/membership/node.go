@@ -32,7 +32,8 @@ type Node struct {
 	// MovedFrom is the address that it had before, which an operator's scripts may still name. Nothing calls it.
 	MovedFrom string `json:"moved_from,omitempty"`
 	Region    string `json:"region"`
-	// Seat is as in placement.Node.
+	// Zone and Seat are as in placement.Node.
+	Zone string `json:"zone,omitempty"`
 	Seat uint32 `json:"seat"`
 	Marks
 	// ReplacedBy is the node that has taken this one's seat, and is to be given its

@@ -25,7 +25,7 @@ var (
 
 // Applicant is a data directory that asks to be a node.
 type Applicant struct {
-	Directory, Addr, Region string
+	Directory, Addr, Region, Zone string
 	// Replaces is the ID that the directory had before it was found to be old or damaged.
 	Replaces ranges.NodeID
 }
@@ -35,14 +35,14 @@ func (a Applicant) Validate() error {
 	if a.Directory == "" || a.Addr == "" {
 		return fmt.Errorf("%w: it needs a directory ID and an address, and has %q and %q", ErrBadApplicant, a.Directory, a.Addr)
 	}
-	if err := placement.CheckRegion(a.Region); err != nil {
+	if err := cmp.Or(placement.CheckRegion(a.Region), placement.CheckZone(a.Zone)); err != nil {
 		return fmt.Errorf("%w: %w", ErrBadApplicant, err)
 	}
 	return nil
 }
 
 // Register returns the directory's node, and the view then includes it. A known
-// directory keeps its ID and may change its address. A new one gets a new ID, and
+// directory keeps its ID and may change its address and zone. A new one gets a new ID, and
 // succeeds the node that it names and any at its address. The caller has checked
 // that those do not answer.
 func (t *Tracker) Register(ctx context.Context, a Applicant) (node Node, err error) {
@@ -67,16 +67,19 @@ func (t *Tracker) Register(ctx context.Context, a Applicant) (node Node, err err
 			if err != nil {
 				return nil, fmt.Errorf("reading the liveness range: %w", err)
 			}
-			node = Node{ID: v.nextID(time.Now(), epoch), Directory: a.Directory, Addr: a.Addr, Region: a.Region, Joined: now}
+			node = Node{ID: v.nextID(time.Now(), epoch), Directory: a.Directory, Addr: a.Addr, Region: a.Region, Zone: a.Zone, Joined: now}
 			untaken, err := t.untaken(ctx, v, a.Replaces)
 			return v.seat(node, a.Replaces, untaken...), err
 		}
-		switch {
+		rezoned := node.Zone != a.Zone
+		switch node.Zone = a.Zone; {
 		case node.Region != a.Region:
 			return nil, fmt.Errorf("%w: node %d belongs to region %q, not %q", ErrBadApplicant, node.ID, node.Region, a.Region)
 		case node.Gone():
 			node.Addr, node.ReplacedBy = a.Addr, 0
 			return v.seat(node, 0), nil
+		case node.Addr == a.Addr && rezoned:
+			return []Node{node}, nil
 		case node.Addr == a.Addr:
 			return nil, nil
 		}

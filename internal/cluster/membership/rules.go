@@ -25,6 +25,9 @@ const (
 	measuredKey     = rulesGroup + "measured"
 	restoreKey      = rulesGroup + "restore"
 	policyPrefix    = rulesGroup + "prefix/"
+
+	// onlySuffix follows the regions of a policy that confines its keys. No region has a space.
+	onlySuffix = " only"
 )
 
 // ErrNoPolicy means that the prefix has no policy to remove.
@@ -52,7 +55,11 @@ func seedRules(r placement.Rules, seed system.Seed) error {
 }
 
 func policyRecord(p placement.Policy) (key, value []byte) {
-	return append([]byte(policyPrefix), p.Prefix...), []byte(strings.Join(p.Regions, ","))
+	value = []byte(strings.Join(p.Regions, ","))
+	if p.Only {
+		value = append(value, onlySuffix...)
+	}
+	return append([]byte(policyPrefix), p.Prefix...), value
 }
 
 // areStored reports whether the placement range has exactly r, and not just its version.
@@ -92,7 +99,8 @@ func refreshRules(ctx context.Context, do system.Do, r placement.Rules) (placeme
 	for _, kv := range kvs {
 		switch key := string(kv.Key); {
 		case strings.HasPrefix(key, policyPrefix):
-			policies = append(policies, placement.Policy{Prefix: []byte(key[len(policyPrefix):]), Regions: strings.Split(string(kv.Value), ",")})
+			regions, only := strings.CutSuffix(string(kv.Value), onlySuffix)
+			policies = append(policies, placement.Policy{Prefix: []byte(key[len(policyPrefix):]), Regions: strings.Split(regions, ","), Only: only})
 		case key == nearnessKey:
 			err = json.Unmarshal(kv.Value, &next.Nearness)
 		case key == measuredKey:
@@ -121,6 +129,10 @@ func storePolicy(ctx context.Context, do system.Do, r placement.Rules, p placeme
 		key, value := policyRecord(p)
 		change := system.Delete(key)
 		if len(p.Regions) > 0 {
+			if old := r.Table.At(p.Prefix); old.Only && !p.Only && bytes.Equal(old.Prefix, p.Prefix) {
+				return nil, fmt.Errorf("%w: the keys under %q may be only in %s: add --only, or unset that policy first to let them leave",
+					placement.ErrInvalid, p.Prefix, strings.Join(old.Regions, ","))
+			}
 			// Every node must be able to load what is stored.
 			if _, err := placement.NewTable(append(others, p)); err != nil {
 				return nil, err
@@ -128,6 +140,8 @@ func storePolicy(ctx context.Context, do system.Do, r placement.Rules, p placeme
 			change = system.Put(key, value)
 		} else if len(others) == len(r.Table.Policies()) {
 			return nil, fmt.Errorf("%w: %q", ErrNoPolicy, p.Prefix)
+		} else if _, err := placement.NewTable(others); err != nil {
+			return nil, err // A longer prefix would fall under a confinement that it breaks.
 		}
 		return changeRules(r, change), nil
 	})

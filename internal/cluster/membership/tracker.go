@@ -191,12 +191,12 @@ func (t *Tracker) RefreshRules(ctx context.Context) error {
 // success the view shows the change.
 func (t *Tracker) SetPolicy(ctx context.Context, p placement.Policy) error {
 	// A region's first node may have joined within the last second.
-	if p.Within(t.View().Regions()) != nil {
+	if t.View().checkPolicy(p) != nil {
 		if err := t.RefreshNodes(ctx); err != nil {
 			return err
 		}
 	}
-	if err := p.Within(t.View().Regions()); err != nil {
+	if err := t.View().checkPolicy(p); err != nil {
 		return err
 	}
 	if err := storePolicy(ctx, t.do, t.View().Rules, p); err != nil {

@@ -134,7 +134,7 @@ func (v *View) Topology(dead ...ranges.NodeID) (*placement.Topology, error) {
 	var nodes []placement.Node
 	for _, node := range v.Nodes {
 		if node.Staying() && !slices.Contains(dead, node.ID) {
-			nodes = append(nodes, placement.Node{ID: node.ID, Region: node.Region, Seat: node.Seat})
+			nodes = append(nodes, placement.Node{ID: node.ID, Region: node.Region, Zone: node.Zone, Seat: node.Seat})
 		}
 	}
 	topology, err := placement.NewTopology(nodes, v.Rules.Nearness)
@@ -142,6 +142,18 @@ func (v *View) Topology(dead ...ranges.NodeID) (*placement.Topology, error) {
 		topology.Measured = v.Rules.Measured
 	}
 	return topology, err
+}
+
+// checkPolicy refuses a policy that the staying nodes cannot carry out.
+func (v *View) checkPolicy(p placement.Policy) error {
+	if err := p.Within(v.Regions()); err != nil || !p.Only {
+		return err
+	}
+	topology, err := v.Topology()
+	if err != nil {
+		return err
+	}
+	return cmp.Or(p.Validate(), topology.CheckNodes(p), topology.CheckZones(p))
 }
 
 // SystemRange returns the newest system descriptor that has key, or with before

@@ -147,6 +147,7 @@ type Candidate struct {
 	Directory string                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	Addr      string                 `protobuf:"bytes,2,opt,name=addr,proto3" json:"addr,omitempty"`
 	Region    string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
+	Zone      string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The latest cluster version that its program speaks.
 	LatestVersion uint32 `protobuf:"varint,40,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -200,6 +201,13 @@ func (x *Candidate) GetAddr() string {
 func (x *Candidate) GetRegion() string {
 	if x != nil {
 		return x.Region
+	}
+	return ""
+}
+
+func (x *Candidate) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -943,11 +951,12 @@ const file_leasekeeper_peer_v1_peer_proto_rawDesc = "" +
 	"\n" +
 	"\bOutdated\"\x1b\n" +
 	"\x05Chunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\"|\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"\x90\x01\n" +
 	"\tCandidate\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x16\n" +
-	"\x06region\x18\x03 \x01(\tR\x06region\x12%\n" +
+	"\x06region\x18\x03 \x01(\tR\x06region\x12\x12\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\x12%\n" +
 	"\x0elatest_version\x18( \x01(\rR\rlatestVersion\"r\n" +
 	"\fHelloRequest\x12\x12\n" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x18\n" +

@@ -25,6 +25,8 @@ const (
 	AdmissionFile File = "admission"
 	// ApplicantsFile lists the directories that have waited for a new ID, and whose files a recovery may need.
 	ApplicantsFile File = "applicants"
+	// ErasedFile has the keys that belong in other regions, and of which the directory is known to have nothing.
+	ErasedFile File = "erased"
 	// RevokedFile has the keys of the certificates that the node knows to be revoked.
 	RevokedFile File = "revoked"
 

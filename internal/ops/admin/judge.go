@@ -68,8 +68,9 @@ func (j judge) survives(r *stats.Report, without ...uint32) bool {
 
 // vitalRegion returns a region without which the range's voters have no majority, or
 // nothing. With fewer than three regions no layout avoids that, so it is not reported.
+// Nor is it of a confined range, which is judged by its zones.
 func (j judge) vitalRegion(desc *ranges.Descriptor) string {
-	if j.regions < regionsToLoseOne {
+	if j.regions < regionsToLoseOne || j.view.Rules.Table.Confinement(desc) != nil {
 		return ""
 	}
 	for _, member := range desc.Replicas {
@@ -119,7 +120,7 @@ func (j judge) answer(req *api.SurveyRequest, r *stats.Report) string {
 		if region := j.vitalRegion(r.Desc); region != "" {
 			return fmt.Sprintf("the loss of %s would leave no majority. %s", region, spreadAdvice)
 		}
-		return j.awaitedRoom(r.Desc)
+		return cmp.Or(j.breach(r.Desc), j.awaitedRoom(r.Desc), j.vitalZone(r.Desc))
 	}
 	return ""
 }
@@ -133,7 +134,7 @@ func (j judge) moveStage(r *stats.Report) string {
 	case r.Desc.Joint():
 		return "changing voters"
 	case learner < 0:
-		return cmp.Or(j.awaitedDrain(r.Desc), j.awaitedRoom(r.Desc), notStarted)
+		return cmp.Or(j.awaitedDrain(r.Desc), j.awaitedRoom(r.Desc), j.awaitedNodes(r.Desc), notStarted)
 	}
 	switch f := j.follower(r, r.Desc.Replicas[learner]); {
 	case !f.Healthy:
@@ -152,7 +153,7 @@ func (j judge) awaitedDrain(desc *ranges.Descriptor) string {
 		return ""
 	}
 	next := func(drained placement.Condition) (placement.Move, bool) {
-		move, ok := topology.Next(placement.Range{Desc: desc, Preferred: j.view.Rules.Table.Preferred(desc)}, func(id ranges.NodeID) (standing placement.Standing) {
+		move, ok := topology.Next(j.view.Rules.Table.Range(desc), func(id ranges.NodeID) (standing placement.Standing) {
 			if node, _ := j.view.Node(id); node.Draining {
 				standing.Condition = drained
 			}
@@ -187,7 +188,8 @@ func (j judge) misplaced(r *stats.Report, version uint64) string {
 	for _, member := range r.Desc.Replicas {
 		spread[member.Region]++
 	}
-	if slices.ContainsFunc(topology.Shares(preferred), func(s placement.Share) bool { return spread[s.Region] != s.Replicas }) {
+	shares := topology.Within(j.view.Rules.Table.Confinement(r.Desc)).Shares(preferred)
+	if slices.ContainsFunc(shares, func(s placement.Share) bool { return spread[s.Region] != s.Replicas }) || j.breach(r.Desc) != "" || j.vitalZone(r.Desc) != "" {
 		return notStarted
 	}
 	// r.Preferred may still be by the rules before.

@@ -44,6 +44,8 @@ type Local struct {
 	OnConfirm func() error
 	// Disks may be set before the first call.
 	Disks Disks
+	// Outside may be set before the first call, to residency.Eraser's.
+	Outside func() (_ *keys.Set, doing string)
 
 	node  ranges.NodeID
 	store Store
@@ -55,7 +57,7 @@ type Local struct {
 
 // NewLocal returns the service of the given node.
 func NewLocal(node ranges.NodeID, s Store, view func() *membership.View) *Local {
-	return &Local{node: node, store: s, view: view, reporting: make(chan struct{}, 1), Disks: unknownDisks{}}
+	return &Local{node: node, store: s, view: view, reporting: make(chan struct{}, 1), Disks: unknownDisks{}, Outside: nothingOutside}
 }
 
 // await returns what start hands to its callback, unless ctx ends first.
@@ -102,6 +104,9 @@ func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.Survey
 	if summing {
 		findings.merge(ailments(l.node, now))
 		resp.Waiting = EncodeWaiting(now.Waiting)
+	}
+	if summing || req.GetConfined() {
+		findings.merge(l.remains(req, judge.view))
 	}
 	for i := range reports {
 		r, space := &reports[i], resp.User

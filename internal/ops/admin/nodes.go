@@ -129,6 +129,9 @@ func feasible(view *membership.View, leaving membership.Node, answers []answer[a
 		return "", fmt.Errorf("each range needs %d live nodes, and fewer would be left: add a node first", placement.Replicas)
 	}
 	for _, policy := range view.Rules.Table.Policies() {
+		if err := after.CheckNodes(policy); err != nil && slices.Contains(policy.Regions, leaving.Region) {
+			return "", err
+		}
 		if !slices.ContainsFunc(policy.Regions, func(region string) bool { return slices.Contains(after.Regions(), region) }) && slices.Contains(policy.Regions, leaving.Region) {
 			return "", fmt.Errorf("no live node would be left in %v, where %q belongs: add a node there, or change that with 'leasekeeper placement set'", policy.Regions, policy.Prefix)
 		}
@@ -136,6 +139,11 @@ func feasible(view *membership.View, leaving membership.Node, answers []answer[a
 	var warnings []string
 	if !slices.Contains(after.Regions(), leaving.Region) {
 		warnings = append(warnings, fmt.Sprintf("no live node will be left in %s.", leaving.Region))
+	}
+	if i := slices.IndexFunc(view.Rules.Table.Policies(), func(p placement.Policy) bool {
+		return slices.Contains(p.Regions, leaving.Region) && after.CheckZones(p) != nil
+	}); i >= 0 {
+		warnings = append(warnings, fmt.Sprintf("the keys under %q will not outlive the loss of a zone.", view.Rules.Table.Policies()[i].Prefix))
 	}
 	if region := crowdedRegion(after); region != "" && len(view.Regions()) >= regionsToLoseOne {
 		warnings = append(warnings, crowdedWarning(region))

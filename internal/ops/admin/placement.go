@@ -8,6 +8,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
@@ -16,7 +19,12 @@ import (
 func (s *Service) SetPlacement(ctx context.Context, req *api.SetPlacementRequest) (*api.SetPlacementResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 	defer cancel()
-	policy := placement.Policy{Prefix: req.GetPolicy().GetPrefix(), Regions: req.GetPolicy().GetRegions()}
+	policy := placement.Policy{Prefix: req.GetPolicy().GetPrefix(), Regions: req.GetPolicy().GetRegions(), Only: req.GetPolicy().GetOnly()}
+	if policy.Only {
+		if err := s.cfg.Version.Require(version.Residency); err != nil {
+			return nil, refusef("%v", err)
+		}
+	}
 	switch err := s.cfg.Members.SetPolicy(ctx, policy); {
 	case errors.Is(err, placement.ErrInvalid):
 		return nil, status.Error(codes.InvalidArgument, err.Error())
@@ -47,7 +55,7 @@ func (s *Service) ListPlacement(ctx context.Context, _ *api.ListPlacementRequest
 	}
 	resp := &api.ListPlacementResponse{}
 	for _, policy := range rules.Table.Policies() {
-		resp.Policies = append(resp.Policies, &api.PlacementPolicy{Prefix: policy.Prefix, Regions: policy.Regions})
+		resp.Policies = append(resp.Policies, &api.PlacementPolicy{Prefix: policy.Prefix, Regions: policy.Regions, Only: policy.Only})
 	}
 	return resp, nil
 }
@@ -60,8 +68,10 @@ func (s *Service) PlacementProgress(ctx context.Context, req *api.PlacementProgr
 	}
 	c := s.settledCensus(ctx, &api.SurveyRequest{
 		Prefix: append([]byte{}, req.GetPrefix()...), RulesVersion: rules.Version, Question: api.SurveyQuestion_SURVEY_QUESTION_PLACEMENT,
+		Confined: rules.Table.Confinement(&ranges.Descriptor{Space: api.Space_SPACE_USER, Span: keys.Prefix(req.GetPrefix())}) != nil,
 	})
 	c.noteUnserved()
+	c.findings.merge(silentOutsiders(c, rules.Table, req.GetPrefix()))
 	resp := &api.PlacementProgressResponse{Ranges: c.selected() + c.unserved(), Waiting: c.findings.sorted()}
 	if len(resp.Waiting) == 0 && !c.user.whole() && len(silentNodes(c.answers)) > 0 {
 		resp.Waiting = []*api.RangeGroup{{Reason: "some ranges have no holder that answers, and may be under the prefix"}}

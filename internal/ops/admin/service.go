@@ -18,6 +18,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
@@ -46,6 +47,7 @@ type Config struct {
 	// Local answers for this node, also when it is cut off from every other.
 	Local   api.AdminLocalServer
 	Members Members
+	Version *version.Gate
 	// Conn returns a link that only the given node will answer.
 	Conn        func(ranges.NodeID) (grpc.ClientConnInterface, error)
 	NextRangeID func(context.Context) (ranges.ID, error)

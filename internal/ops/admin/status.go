@@ -48,7 +48,7 @@ func (s *Service) Status(ctx context.Context, _ *api.StatusRequest) (*api.Status
 		}
 		resp.Nodes = append(resp.Nodes, &api.NodeSummary{
 			Node: &api.NodeAddress{Id: id, Addr: a.node.Addr, Region: a.node.Region},
-			Mark: mark, Vitals: a.report.GetVitals(), Error: a.silence,
+			Zone: a.node.Zone, Mark: mark, Vitals: a.report.GetVitals(), Error: a.silence,
 		})
 	}
 	return resp, nil

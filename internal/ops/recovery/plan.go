@@ -218,6 +218,14 @@ func (p *Plan) lose(s *stretch, createEmpty bool) {
 		p.Missing = append(p.Missing, s.span)
 		return
 	}
+	// Empty keys that are confined to different regions can have no node in common.
+	if whole := (&ranges.Descriptor{Space: s.space, Span: s.span}); source == nil && p.View.Rules.Table.Confinement(whole) != nil {
+		if cut := p.View.Rules.Table.Boundary(s.span); cut != nil {
+			p.lose(&stretch{s.space, keys.Span{Start: s.span.Start, End: cut}, s.copies}, createEmpty)
+			p.lose(&stretch{s.space, keys.Span{Start: cut, End: s.span.End}, s.copies}, createEmpty)
+			return
+		}
+	}
 	older := source != nil && !sameData(source, slices.MaxFunc(s.sources(), byLog))
 	forked := len(s.rivals(s.current())) > 0
 	if n := len(p.Ranges); n > 0 && source != nil {
@@ -258,15 +266,17 @@ func (p *Plan) describe(r *Rebuild) {
 		}
 		voters = append(voters, source.Host)
 	}
-	// Every survivor votes from the start, so that no new write rests on one disk.
+	// Every survivor votes from the start, so that no new write rests on one disk. But no node
+	// outside the range's regions is given its keys, unless it is a replica that had yet to move.
+	only := p.View.Rules.Table.Confinement(desc)
 	for _, c := range r.Copies {
-		if c.Host.Node() != 0 && !c.GetRemnant() && !p.dismissed(c.Host, r) && !slices.Contains(voters, c.Host) {
+		if c.Host.Node() != 0 && !c.GetRemnant() && (c.live() || only.Admits(c.Host.GetRegion())) && !p.dismissed(c.Host, r) && !slices.Contains(voters, c.Host) {
 			voters = append(voters, c.Host)
 		}
 	}
 	staying := slices.DeleteFunc(p.members(), func(h *Host) bool { return p.dismissed(h, r) })
 	for _, h := range slices.Concat(staying, p.members()) {
-		if len(voters) < 2 && !slices.Contains(voters, h) {
+		if len(voters) < 2 && only.Admits(h.GetRegion()) && !slices.Contains(voters, h) {
 			voters = append(voters, h)
 		}
 	}
@@ -324,6 +334,11 @@ func (p *Plan) Refusal() error {
 	if i := slices.IndexFunc(p.Hosts, func(h *Host) bool { return p.awaitsProof(h) && !h.GetConfirmed() }); i >= 0 {
 		return fmt.Errorf("node %d runs on a copy of its directory, which the lost nodes cannot prove current: "+
 			"run 'leasekeeper node confirm %[1]d' if its original has not run since the copy was made, or else stop it and add it to --lost", p.Hosts[i].Node())
+	}
+	for _, r := range p.Ranges {
+		if only := p.View.Rules.Table.Confinement(r.Desc); r.Source == nil && only != nil && len(r.Desc.Replicas) == 0 {
+			return fmt.Errorf("the keys in %v may be only in %q, where no node answers: start one there, or recover the others without --create-empty", r.Desc.Span, only)
+		}
 	}
 	return p.Unconfirmed()
 }

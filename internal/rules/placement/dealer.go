@@ -12,7 +12,7 @@ type Dealer struct {
 	topology *Topology
 	replicas map[ranges.NodeID]int
 	homed    map[string]int     // ranges so far, by home region
-	shares   map[string][]Share // by preferred regions
+	shares   map[string][]Share // by confinement and preferred regions
 	// anywhere lists each node's region, so that ranges without a preference go
 	// to each in proportion to its size.
 	anywhere []string
@@ -35,10 +35,15 @@ func (t *Topology) NewDealer() *Dealer {
 
 // Deal returns the voters of the next range, with replica IDs from 1 and those at
 // home first. Each home node is first equally often.
-func (d *Dealer) Deal(preferred []string) []ranges.Replica {
-	t, shares := d.topology, d.sharesFor(preferred)
-	if shares == nil {
-		shares = d.sharesFor([]string{d.anywhere[d.dealt%uint64(len(d.anywhere))]})
+func (d *Dealer) Deal(preferred []string) []ranges.Replica { return d.DealWithin(nil, preferred) }
+
+// DealWithin is Deal for a range that may be confined. Its regions must have the nodes, as CheckNodes says.
+func (d *Dealer) DealWithin(only Confinement, preferred []string) []ranges.Replica {
+	t, shares := d.topology.Within(only), d.sharesFor(only, preferred)
+	if shares == nil && only != nil {
+		shares = d.sharesFor(only, only)
+	} else if shares == nil {
+		shares = d.sharesFor(nil, []string{d.anywhere[d.dealt%uint64(len(d.anywhere))]})
 	}
 	d.dealt++
 	home := t.rings[shares[0].Region]
@@ -70,11 +75,11 @@ func (d *Dealer) Deal(preferred []string) []ranges.Replica {
 	return replicas
 }
 
-func (d *Dealer) sharesFor(preferred []string) []Share {
-	key := strings.Join(preferred, ",")
+func (d *Dealer) sharesFor(only Confinement, preferred []string) []Share {
+	key := strings.Join(only, ",") + " " + strings.Join(preferred, ",")
 	shares, known := d.shares[key]
 	if !known {
-		shares = d.topology.Shares(preferred)
+		shares = d.topology.Within(only).Shares(preferred)
 		d.shares[key] = shares
 	}
 	return shares

@@ -16,8 +16,12 @@ const (
 	Missing Reason = iota + 1
 	// Cramped means that a voter is on a full disk, and another node of its region has room.
 	Cramped
+	// Outside means that a working voter is outside the regions to which the range is confined.
+	Outside
 	// Surplus means that a region, or the range, has more voters than its share.
 	Surplus
+	// Crowded means that two voters share a zone, and one could be in a zone that has fewer.
+	Crowded
 	// Stretched means that joins and departures have left two replicas far apart.
 	Stretched
 	// Hot means that the holder serves far more requests than a node near it, and the range is part of that.
@@ -30,8 +34,8 @@ const (
 
 func (r Reason) String() string {
 	return [...]string{
-		"in place", "missing a replica", "a replica on a full disk", "replicas in the wrong regions", "replicas far apart",
-		"a busy holder", "nodes uneven in bytes", "nodes uneven in replicas",
+		"in place", "missing a replica", "a replica on a full disk", "a replica outside its regions", "replicas in the wrong regions",
+		"replicas in one zone", "replicas far apart", "a busy holder", "nodes uneven in bytes", "nodes uneven in replicas",
 	}[r]
 }
 
@@ -50,6 +54,8 @@ type Range struct {
 	Desc *ranges.Descriptor
 	// Preferred lists the regions where it belongs, best first.
 	Preferred []string
+	// Only has the regions that it may not leave, even if it must then do with fewer replicas.
+	Only Confinement
 	// Bytes is the room that a replica needs.
 	Bytes int64
 	// Load is in requests a second, which Holder serves.
@@ -120,6 +126,9 @@ func (t *Topology) Next(r Range, nodes func(ranges.NodeID) Standing) (Move, bool
 	if move, ok := l.relieve(); ok {
 		return move, true
 	}
+	if move, ok := l.spread(); ok {
+		return move, true
+	}
 	if move, ok := l.cool(); ok {
 		return move, true
 	}
@@ -139,7 +148,7 @@ type layout struct {
 	Range
 	nodes  func(ranges.NodeID) Standing
 	shares []Share
-	// members are in the topology, and leaving are not.
+	// members are in the topology and in the range's confinement, and leaving are not.
 	members []*spot
 	leaving []ranges.Replica
 	// inTheWay is for the Move.
@@ -147,6 +156,7 @@ type layout struct {
 }
 
 func (t *Topology) layOut(r Range, nodes func(ranges.NodeID) Standing) layout {
+	t = t.Within(r.Only)
 	l := layout{Topology: t, Range: r, nodes: nodes, shares: t.Shares(r.Preferred)}
 	if l.shares == nil {
 		l.shares = t.divide(t.presentOrder(r.Desc))
@@ -154,7 +164,7 @@ func (t *Topology) layOut(r Range, nodes func(ranges.NodeID) Standing) layout {
 	for _, member := range r.Desc.Replicas {
 		switch s := t.spots[member.Node]; {
 		case !member.Votes():
-		case s == nil:
+		case s == nil, !r.Only.Admits(s.Region):
 			l.leaving = append(l.leaving, member)
 		default:
 			l.members = append(l.members, s)
@@ -167,7 +177,7 @@ func (t *Topology) layOut(r Range, nodes func(ranges.NodeID) Standing) layout {
 // that stay. Every move's target has passed it, whatever the move is for. All else is preference.
 func (l *layout) allows(s *spot, staying []*spot) bool {
 	standing := l.nodes(s.ID)
-	return standing.Condition == Usable && standing.Room >= l.Bytes && !slices.Contains(staying, s)
+	return l.Only.Admits(s.Region) && standing.Condition == Usable && standing.Room >= l.Bytes && !slices.Contains(staying, s)
 }
 
 func (l *layout) replicas(id ranges.NodeID) int { return l.nodes(id).Replicas }
@@ -252,7 +262,17 @@ func (l *layout) refill() (Move, bool) {
 	if to == nil {
 		return Move{}, false
 	}
-	return Move{Add: to.Node, Remove: l.retiree(to.Region), Reason: Missing}, true
+	move := Move{Add: to.Node, Remove: l.retiree(to.Region), Reason: Missing}
+	if l.works(move.Remove) {
+		// It is no repair, so a split at the policy's edge comes first, and leaves less to copy.
+		move.Reason = Outside
+	}
+	return move, true
+}
+
+// works reports whether a node is staying and alive.
+func (l *layout) works(id ranges.NodeID) bool {
+	return l.spots[id] != nil && l.nodes(id).Condition < Dead
 }
 
 // mayOffer reports whether region has a live node that is not yet a voter.
@@ -287,6 +307,9 @@ func (l *layout) retiree(region string) ranges.NodeID {
 		return 0
 	}
 	urgency := func(r ranges.Replica) int {
+		if l.works(r.Node) {
+			return 0 // It is only outside, and the range may need its vote.
+		}
 		if r.Region == region {
 			return math.MaxInt
 		}
@@ -342,7 +365,7 @@ func (l *layout) relieve() (Move, bool) {
 		if l.nodes(s.ID).Condition != Full {
 			continue
 		}
-		if to := l.pickUnburdened(s.Region, without(l.members, i)); to != nil {
+		if to := l.pickUnburdened(s.Region, without(l.members, i)); to != nil && !endangers(s, to, without(l.members, i)) {
 			return Move{Add: to.Node, Remove: s.ID, Reason: Cramped}, true
 		}
 	}
@@ -356,7 +379,7 @@ func (l *layout) tidy() (best Move, found bool) {
 	for i, s := range l.members {
 		others := without(l.members, i)
 		to := l.pickAmong(s.Region, others, wholeRing, l.replicas, func(to Standing) bool { return !to.Burdened && !l.overheats(s, to) })
-		if to == nil {
+		if to == nil || worsens(s, to, others) {
 			continue
 		}
 		slack, relief := l.stretch(s, others)-l.stretch(to, others), l.replicas(s.ID)-l.replicas(to.ID)

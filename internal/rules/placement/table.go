@@ -34,6 +34,8 @@ var ErrInvalid = errors.New("invalid placement")
 type Policy struct {
 	Prefix  []byte
 	Regions []string
+	// Only confines every copy of the keys to Regions. It also binds the longer prefixes that do not set it themselves.
+	Only bool `json:",omitzero"`
 }
 
 // Validate checks p on its own.
@@ -81,14 +83,15 @@ func CheckRegion(name string) error {
 // Table is empty. Callers must not change the slices that it returns.
 type Table struct {
 	policies []Policy // by prefix
-	// zones cut the whole key space, in order. Neighbours differ in regions.
-	zones []zone
+	// runs cut the whole key space, in order. Neighbours differ in regions or confinement.
+	runs []run
 }
 
-// zone lasts until the next one starts. It has no regions if no policy applies.
-type zone struct {
+// run lasts until the next one starts. It has no regions if no policy applies.
+type run struct {
 	start   []byte
 	regions []string
+	only    Confinement
 }
 
 // NewTable checks the policies and keeps them.
@@ -98,29 +101,58 @@ func NewTable(policies []Policy) (*Table, error) {
 	}
 	t := &Table{policies: slices.Clone(policies)}
 	slices.SortFunc(t.policies, func(a, b Policy) int { return bytes.Compare(a.Prefix, b.Prefix) })
-	byPrefix := make(map[string][]string, len(policies))
+	byPrefix := make(map[string]Policy, len(policies))
 	edges := [][]byte{nil}
 	for _, p := range t.policies {
 		if err := p.Validate(); err != nil {
 			return nil, err
 		}
-		if byPrefix[string(p.Prefix)] != nil {
+		if byPrefix[string(p.Prefix)].Regions != nil {
 			return nil, fmt.Errorf("%w: prefix %q has two policies", ErrInvalid, p.Prefix)
 		}
-		byPrefix[string(p.Prefix)] = p.Regions
+		byPrefix[string(p.Prefix)] = p
 		edges = append(edges, p.Prefix, keys.Prefix(p.Prefix).End)
 	}
 	slices.SortFunc(edges, bytes.Compare)
 	for _, edge := range edges {
-		var regions []string
-		for n := len(edge); n >= 0 && regions == nil; n-- {
-			regions = byPrefix[string(edge[:n])]
+		next, err := runAt(edge, byPrefix)
+		if err != nil {
+			return nil, err
 		}
-		if len(t.zones) == 0 || !slices.Equal(regions, t.zones[len(t.zones)-1].regions) {
-			t.zones = append(t.zones, zone{edge, regions})
+		if len(t.runs) == 0 || !next.like(t.runs[len(t.runs)-1]) {
+			t.runs = append(t.runs, next)
 		}
 	}
 	return t, nil
+}
+
+// runAt finds the longest policy that matches key, and the longest that confines it.
+func runAt(key []byte, byPrefix map[string]Policy) (run, error) {
+	var longest Policy
+	for n := len(key); n >= 0; n-- {
+		p := byPrefix[string(key[:n])]
+		if longest.Regions == nil {
+			longest = p
+		}
+		if p.Only {
+			return run{key, longest.Regions, p.Regions}, p.checkInner(longest)
+		}
+	}
+	return run{start: key, regions: longest.Regions}, nil
+}
+
+func (r run) like(other run) bool {
+	return slices.Equal(r.regions, other.regions) && slices.Equal(r.only, other.only)
+}
+
+// At returns the longest policy that matches key, which has no regions if none does.
+func (t *Table) At(key []byte) (longest Policy) {
+	for _, p := range t.Policies() {
+		if bytes.HasPrefix(key, p.Prefix) {
+			longest = p
+		}
+	}
+	return longest
 }
 
 // Policies returns the policies in order of prefix.
@@ -138,8 +170,8 @@ func (t *Table) Preferred(desc *ranges.Descriptor) []string {
 	if desc.System() {
 		return nil
 	}
-	if zones := t.governing(desc.Span); len(zones) > 0 {
-		return zones[0].regions
+	if runs := t.governing(desc.Span); len(runs) > 0 {
+		return runs[0].regions
 	}
 	return nil
 }
@@ -147,25 +179,30 @@ func (t *Table) Preferred(desc *ranges.Descriptor) []string {
 // Boundary returns the first key at which span must split for each of its keys to
 // get its own policy, or nil if there is none. The key begins a key group.
 func (t *Table) Boundary(span keys.Span) []byte {
-	zones := t.governing(span)
-	for _, z := range zones {
-		if z.regions != nil && !slices.Equal(z.regions, zones[0].regions) {
-			return z.start
+	all, governing := t.overlapping(span), t.governing(span)
+	for _, r := range all {
+		// Keys with no policy share a range with any but confined ones, so that no range is partly confined.
+		if !slices.Equal(r.only, all[0].only) || r.regions != nil && !r.like(governing[0]) {
+			return r.start
 		}
 	}
 	return nil
 }
 
-// governing returns the zones that overlap span, from the first with a policy.
-func (t *Table) governing(span keys.Span) []zone {
+// governing returns the runs that overlap span, from the first with a policy.
+func (t *Table) governing(span keys.Span) []run {
+	runs := t.overlapping(span)
+	if len(runs) > 0 && runs[0].regions == nil {
+		return runs[1:]
+	}
+	return runs
+}
+
+func (t *Table) overlapping(span keys.Span) []run {
 	if t == nil {
 		return nil
 	}
-	after := sort.Search(len(t.zones), func(i int) bool { return bytes.Compare(t.zones[i].start, span.Start) > 0 })
-	inside := sort.Search(len(t.zones)-after, func(i int) bool { return !span.Contains(t.zones[after+i].start) })
-	zones := t.zones[after-1 : after+inside]
-	if zones[0].regions == nil {
-		return zones[1:]
-	}
-	return zones
+	after := sort.Search(len(t.runs), func(i int) bool { return bytes.Compare(t.runs[i].start, span.Start) > 0 })
+	inside := sort.Search(len(t.runs)-after, func(i int) bool { return !span.Contains(t.runs[after+i].start) })
+	return t.runs[after-1 : after+inside]
 }

@@ -14,7 +14,9 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
-func policy(prefix string, regions ...string) Policy { return Policy{[]byte(prefix), regions} }
+func policy(prefix string, regions ...string) Policy {
+	return Policy{Prefix: []byte(prefix), Regions: regions}
+}
 
 func TestRangesAndPolicies(t *testing.T) {
 	table, err := NewTable([]Policy{policy("west/", "west"), policy("east/{7}", "central"), policy("east/", "east")})
@@ -49,7 +51,7 @@ func TestLongestPrefixWins(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var policies []Policy
 		for _, prefix := range rapid.SliceOfNDistinct(key, 0, 8, func(k []byte) string { return string(k) }).Draw(t, "prefixes") {
-			policies = append(policies, Policy{prefix, []string{rapid.SampledFrom(regionNames).Draw(t, "region")}})
+			policies = append(policies, Policy{Prefix: prefix, Regions: []string{rapid.SampledFrom(regionNames).Draw(t, "region")}})
 		}
 		table, err := NewTable(policies)
 		if err != nil {

@@ -17,6 +17,8 @@ const Replicas = 5
 type Node struct {
 	ID     ranges.NodeID
 	Region string
+	// Zone is the part of its region that fails together, or empty if that is not known.
+	Zone string
 	// Seat fixes the node's place on its region's ring. A new node should take
 	// the lowest that is free in its region.
 	Seat uint32
@@ -34,6 +36,8 @@ type Topology struct {
 	Measured Nearness
 	// window is how many consecutive nodes of a ring one range may span.
 	window int
+	// zones counts each region's. A node with none counts as one, since nothing is known to fail with it.
+	zones map[string]int
 }
 
 // spot is the rank'th of its ring's size nodes.
@@ -48,7 +52,7 @@ func NewTopology(nodes []Node, nearness Nearness) (*Topology, error) {
 		return nil, fmt.Errorf("%w: each range needs %d replicas on different nodes, and there are only %d nodes: start more",
 			ErrInvalid, Replicas, len(nodes))
 	}
-	t := &Topology{rings: map[string][]*spot{}, spots: map[ranges.NodeID]*spot{}, nearness: nearness}
+	t := &Topology{rings: map[string][]*spot{}, spots: map[ranges.NodeID]*spot{}, nearness: nearness, zones: map[string]int{}}
 	for _, node := range nodes {
 		if node.ID == 0 || t.spots[node.ID] != nil {
 			return nil, fmt.Errorf("%w: node ID %d is zero or used twice", ErrInvalid, node.ID)
@@ -57,6 +61,9 @@ func NewTopology(nodes []Node, nearness Nearness) (*Topology, error) {
 			return nil, fmt.Errorf("node %d: %w", node.ID, err)
 		}
 		t.spots[node.ID] = &spot{Node: node}
+		if crowding(t.spots[node.ID], t.rings[node.Region]) == 0 {
+			t.zones[node.Region]++
+		}
 		t.rings[node.Region] = append(t.rings[node.Region], t.spots[node.ID])
 	}
 	t.regions = slices.Sorted(maps.Keys(t.rings))
@@ -70,10 +77,12 @@ func NewTopology(nodes []Node, nearness Nearness) (*Topology, error) {
 			s.rank, s.size = rank, len(ring)
 		}
 	}
-	// A node has about 2*window-1 peers in each region: 14 to 16 in all.
-	t.window = max(3, 9/len(t.regions))
+	t.window = windowFor(len(t.regions))
 	return t, nil
 }
+
+// windowFor gives a node about 2*window-1 peers in each of so many regions: 14 to 16 in all.
+func windowFor(regions int) int { return max(3, 9/max(regions, 1)) }
 
 // Regions returns the regions that have a node, sorted.
 func (t *Topology) Regions() []string { return t.regions }
@@ -142,7 +151,7 @@ func (t *Topology) Shares(preferred []string) []Share {
 
 func (t *Topology) divide(order []string) []Share {
 	shares := make([]Share, len(order))
-	for most, left := 2, Replicas; left > 0; most++ {
+	for most, left := 2, Replicas; left > 0 && most <= Replicas; most++ {
 		for i, region := range order {
 			more := min(left, min(most, len(t.rings[region]))-shares[i].Replicas)
 			shares[i] = Share{region, shares[i].Replicas + more}
@@ -174,8 +183,8 @@ type scope bool
 
 const wholeRing, nearbyArc scope = true, false
 
-// closest appends to buf the usable nodes of region that stretch a range on members
-// least, in ring order. On the whole ring, that is none only if all of those are in members.
+// closest appends to buf the usable nodes of region that crowd a zone least, and of those the ones that stretch a
+// range on members least, in ring order. On the whole ring, that is none only if all of those are in members.
 func (t *Topology) closest(buf []*spot, region string, members []*spot, within scope, usable func(*spot) bool) []*spot {
 	ring := t.rings[region]
 	first, n := 0, len(ring)
@@ -186,16 +195,16 @@ func (t *Topology) closest(buf []*spot, region string, members []*spot, within s
 		n = min(n, 2*reach+1)
 		first = (2*anchor.rank+1)*len(ring)/(2*anchor.size) + len(ring) - n/2
 	}
-	least := 0
-	for i := 0; i < n || within == wholeRing && len(buf) == 0 && i < len(ring); i++ {
+	least, fewest, unavoidable := 0, Replicas, t.leastCrowding(region, members)
+	for i := 0; i < n || within == wholeRing && (len(buf) == 0 || fewest > unavoidable) && i < len(ring); i++ {
 		s := ring[(first+i)%len(ring)]
 		if slices.Contains(members, s) || !usable(s) {
 			continue
 		}
-		switch stretch := t.stretch(s, members); {
-		case len(buf) == 0 || stretch < least:
-			buf, least = append(buf[:0], s), stretch
-		case stretch == least:
+		switch crowd, stretch := crowding(s, members), t.stretch(s, members); {
+		case len(buf) == 0 || crowd < fewest || crowd == fewest && stretch < least:
+			buf, fewest, least = append(buf[:0], s), crowd, stretch
+		case crowd == fewest && stretch == least:
 			buf = append(buf, s)
 		}
 	}

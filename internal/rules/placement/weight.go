@@ -78,7 +78,7 @@ func (l *layout) cool() (Move, bool) {
 	to := l.pickAmong(from.Region, without(l.members, i), wholeRing, load, func(to Standing) bool {
 		return !to.Burdened && to.Peers <= maxPeers && cools(to)
 	})
-	if to == nil {
+	if to == nil || worsens(from, to, without(l.members, i)) {
 		return Move{}, false
 	}
 	return Move{Add: to.Node, Remove: from.ID, Reason: Hot}, true
@@ -96,7 +96,7 @@ func (l *layout) lighten() (best Move, found bool) {
 		to := l.pickAmong(s.Region, others, nearbyArc, bytes, func(to Standing) bool {
 			return !to.Burdened && Lightens(l.nodes(s.ID), to, l.Bytes, l.Limits)
 		})
-		if to != nil && !l.pinned(s) && l.stretch(to, others) <= l.stretch(s, others) && bytes(s.ID)-bytes(to.ID) > widest {
+		if to != nil && !l.pinned(s) && !worsens(s, to, others) && l.stretch(to, others) <= l.stretch(s, others) && bytes(s.ID)-bytes(to.ID) > widest {
 			best, found, widest = Move{Add: to.Node, Remove: s.ID, Reason: Heavy}, true, bytes(s.ID)-bytes(to.ID)
 		}
 	}

@@ -60,6 +60,10 @@ func (l *Log) findSegments(now clock.Mono) {
 		if _, err := fmt.Sscanf(name, segmentName, &s.first, &s.before); err != nil {
 			continue
 		}
+		if path := l.fs.PathJoin(l.dir, name); path != l.path(s) {
+			_ = l.fs.Remove(path) // A crash has interrupted Erase.
+			continue
+		}
 		if info, err := l.fs.Stat(l.path(s)); err == nil {
 			s.size = info.Size()
 			l.segments = append(l.segments, s)

@@ -1,5 +1,7 @@
 package raftlog
 
+import "slices"
+
 // expiry gets old entries off the disk, however slowly the log grows. Dropping their segments is not
 // enough: the one being written is never dropped, and a reused file keeps whatever is not written over.
 // So the files go through three steps, one for each call of Age.
@@ -33,4 +35,29 @@ func (f *files) setFence() {
 	f.naming.Lock()
 	defer f.naming.Unlock()
 	f.fence.Store(f.named.Load())
+}
+
+// Fence stands for the files that the log had at some moment.
+type Fence segmentID
+
+// Fence begins to expire all that has been written, with no wait for Age. Any goroutine may call it. It waits for the disk.
+func (l *Log) Fence() Fence {
+	l.files.setFence()
+	return Fence(l.files.fence.Load())
+}
+
+// Expire has the log leave the fence's files behind, and reports whether it has. From then on, Expired counts them.
+func (l *Log) Expire(fence Fence) bool {
+	l.expiry.closed = max(l.expiry.closed, segmentID(fence))
+	left := l.active().id > segmentID(fence)
+	if left {
+		l.expiry.expired = max(l.expiry.expired, segmentID(fence))
+	}
+	return left
+}
+
+// Deleted reports whether all of the fence's files have gone. Any goroutine may call it. It waits for the disk.
+func (l *Log) Deleted(fence Fence) (bool, error) {
+	ids, err := l.files.list()
+	return err == nil && !slices.ContainsFunc(ids, func(id segmentID) bool { return id <= segmentID(fence) }), err
 }

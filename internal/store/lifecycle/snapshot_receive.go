@@ -178,8 +178,12 @@ func (in *Incoming) checkOwners() error {
 
 func (in *Incoming) stage() {
 	s, err := in.service, in.check()
+	member, _ := in.State.Desc.On(s.loop.Node)
 	switch {
 	case err != nil, in.State.Desc.System():
+	case !member.Votes() && !s.replicas.Placement().Confinement(in.State.Desc).Admits(member.Region):
+		// The sender may have yet to hear of the policy. A voter is refused nothing, since its range may need it.
+		err = fmt.Errorf("the keys of range %d may not be in %s", in.State.Desc.ID, member.Region)
 	case s.peers.Self.DiskFull && !in.revives() && !in.shrinks():
 		err = errors.New("the disk is nearly full")
 	case len(s.incoming) > maxSnapshotsIn:
@@ -189,7 +193,6 @@ func (in *Incoming) stage() {
 		in.Finish(err)
 		return
 	}
-	member, _ := in.State.Desc.On(s.loop.Node)
 	in.accepted, in.Optional = true, !member.Votes() && !in.State.Desc.System()
 	in.Step(in.Stage, in.StartInstall)
 }

@@ -38,6 +38,7 @@ type NodeID int
 type Node struct {
 	ID     NodeID `json:"id"`
 	Region string `json:"region"`
+	Zone   string `json:"zone,omitempty"`
 	Addr   string `json:"addr"`
 	HTTP   string `json:"http"`
 	Dir    string `json:"dir"`
@@ -64,6 +65,8 @@ type Cluster struct {
 	Merchants int `json:"merchants"`
 	RTT       RTT `json:"rtt_ms"`
 	Port      int `json:"port"`
+	// Zones is how many each region has, or zero if its nodes name none.
+	Zones int `json:"zones,omitempty"`
 	// Created is whether the ranges have been made.
 	Created bool `json:"created"`
 	// Certs is the certificate directory of a lab that uses TLS.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"strconv"
 )
 
@@ -21,6 +22,10 @@ const (
 func (l *Lab) appendNode(c *Cluster, region string) Node {
 	n := nodeAt(c.Port, len(c.Nodes))
 	n.Region, n.Dir, n.certs = region, nodeDir(l.dir, n.ID), c.Certs
+	if c.Zones > 0 {
+		earlier := slices.DeleteFunc(slices.Clone(c.Nodes), func(other Node) bool { return other.Region != region })
+		n.Zone = fmt.Sprintf("%s-%d", region, len(earlier)%c.Zones+1)
+	}
 	c.Nodes = append(c.Nodes, n)
 	return n
 }

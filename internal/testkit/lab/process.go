@@ -188,6 +188,9 @@ func (l *Lab) spawn(c *Cluster, n Node) (child, error) {
 		cmp.Or(c.Programs[n.ID], l.Binary()), "start", "--lab", "--dir", n.Dir, "--addr", n.Addr, "--advertise", n.Addr, "--http", n.HTTP, "--region", n.Region,
 		"--join", strings.Join(c.Addrs(), ","), "--cache", strconv.Itoa(cache>>20) + "MiB",
 	}, c.StartFlags)
+	if n.Zone != "" {
+		args = append(args, "--zone", n.Zone)
+	}
 	machine, err := MachineCores()
 	if err != nil {
 		return child{}, err

@@ -21,6 +21,8 @@ const (
 type Options struct {
 	Dir           string
 	Nodes, Ranges int
+	// Zones, unless it is zero, deals each region's nodes of a new lab to that many zones in turn.
+	Zones int
 	// RTT defaults to DefaultRTT.
 	RTT *RTT
 	// Port defaults to DefaultPort.
@@ -95,6 +97,9 @@ func (l *Lab) plan(opts Options) (*Cluster, error) {
 		return nil, fmt.Errorf("%s holds a lab of %d nodes and %d ranges from port %d: leave those flags out to bring it back, or use another directory",
 			l.dir, len(c.Nodes), c.Ranges, c.Port)
 	}
+	if cmp.Or(opts.Zones, c.Zones) != c.Zones {
+		return nil, fmt.Errorf("%s holds a lab with %d zones in each region: leave --zones out to bring it back, or use another directory", l.dir, c.Zones)
+	}
 	if opts.TLS && c.Certs == "" {
 		return nil, fmt.Errorf("%s holds a lab without TLS: use another directory", l.dir)
 	}
@@ -110,8 +115,10 @@ func (l *Lab) plan(opts Options) (*Cluster, error) {
 
 func (l *Lab) planNew(opts Options) (*Cluster, error) {
 	c := &Cluster{Ranges: opts.Ranges, Merchants: opts.Ranges * MerchantsPerRange, RTT: DefaultRTT, Port: cmp.Or(opts.Port, DefaultPort)}
-	c.Cores, c.SharedCores = opts.Cores, opts.SharedCores
+	c.Cores, c.SharedCores, c.Zones = opts.Cores, opts.SharedCores, opts.Zones
 	switch {
+	case c.Zones < 0:
+		return nil, fmt.Errorf("--zones cannot be %d", c.Zones)
 	case c.Cores > 0 && c.SharedCores > 0:
 		return nil, errors.New("give nodes cores of their own or cores to share, not both")
 	case opts.Nodes < MinNodes:
