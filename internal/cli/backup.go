@@ -11,6 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/ops/backup"
 	"tallybrook.example/leasekeeper/internal/storage/crypt"
@@ -36,6 +38,9 @@ began. It carries on through splits, moves and failovers.
 If ranges are still down after --max-wait, it names them and fails. With --partial
 it saves the others instead, and records what is missing.
 
+With --prefix it takes only those keys, so that each region's can stay in storage of
+its own. It first splits the ranges at the prefix's edges.
+
 ` + followHelp + `
 
 To share the work among N machines, run the command on all of them at once, with
@@ -46,6 +51,7 @@ the same URL and each with its own --shard. The result is one backup.
   leasekeeper backup s3://books/monday
   leasekeeper backup s3://books/monday --shard 0/8
   leasekeeper backup s3://books/continuous --follow --keep 168h
+  leasekeeper backup s3://eu-books --prefix eu/
   leasekeeper backup --node-rate 10MB /backups/monday
   leasekeeper backup --partial --max-wait 15s /backups/during-the-outage`,
 		Args: arguments(0, 1),
@@ -56,7 +62,9 @@ the same URL and each with its own --shard. The result is one backup.
 	cmd.Flags().Var(&nodeRate, "node-rate", "the most to read from each node in a second")
 	partial := cmd.Flags().Bool("partial", false, "leave out the ranges that are still down after --max-wait")
 	unencrypted := cmd.Flags().Bool("unencrypted", false, "back an encrypted cluster up with no key")
-	explicit(cmd.Flags(), "partial", "unencrypted")
+	prefixes := cmd.Flags().StringArray("prefix", nil, "take only the keys under this `PREFIX` (can be repeated)")
+	addEscapedFlag(cmd)
+	explicit(cmd.Flags(), "partial", "unencrypted", "prefix")
 	continuous := addFollowFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := continuous.check(cmd, args); err != nil {
@@ -70,6 +78,16 @@ the same URL and each with its own --shard. The result is one backup.
 			return usagef(cmd, "--node-rate must be at least 1MiB: --rate can set a lower limit on all nodes together")
 		}
 		opts.NodeBytesPerSecond, opts.Partial = int64(nodeRate.byteSize), *partial
+		for _, text := range *prefixes {
+			prefix, err := parsePlace(cmd, text)
+			if err != nil {
+				return err
+			}
+			if group := keys.ThroughBrace(prefix); len(group) != len(prefix) {
+				return usagef(cmd, "--prefix %s is inside the key group %s, which is backed up whole", blob(prefix), blob(group))
+			}
+			opts.Prefixes = append(opts.Prefixes, prefix)
+		}
 		// A wrong address or certificate is not worth --max-wait.
 		encrypted, err := isEncrypted(cmd.Context(), flags.cluster)
 		if err != nil {
@@ -89,6 +107,11 @@ the same URL and each with its own --shard. The result is one backup.
 			return forgetBackup(cmd, opts)
 		case continuous.follow:
 			return continuous.run(cmd, args[0], opts)
+		}
+		for _, edge := range backup.Edges(opts.Prefixes) {
+			if _, err := ask(cmd, flags.cluster, api.AdminClient.Split, &api.SplitRequest{Key: edge}); err != nil {
+				return fmt.Errorf("no backup was made, since no range could be made to end at %s: %w", blob(edge), err)
+			}
 		}
 		began := time.Now()
 		m, err := showCopying(cmd, "copied", func(p *backup.Progress) (*backup.Manifest, error) {
@@ -126,8 +149,17 @@ func printCaveats(cmd *cobra.Command, m *backup.Manifest) {
 		fmt.Fprintln(w, "This backup is not one instant. An earlier version made it, and copied each range at a different moment, so it may have\n"+
 			"a write to one key group and lack an earlier write to another. Reconcile whatever spans key groups, such as archived ledgers.")
 	}
-	if len(m.Missing) > 0 {
-		fmt.Fprintf(w, "This backup is partial. It is missing these keys, whose ranges were down:\n%s\n", backup.ListGaps(m.Missing))
+	named := func(prefixes [][]byte) string {
+		return join(prefixes, ", ", func(p []byte) string { return blob(p).String() })
+	}
+	if len(m.Prefixes) > 0 {
+		fmt.Fprintf(w, "This backup has only the keys under %s.\n", named(m.Prefixes))
+	}
+	if confined := m.Confined(); len(confined) > 0 {
+		fmt.Fprintf(w, "This backup has keys that may be only in certain regions, so mind where it is stored: %s\n", named(confined))
+	}
+	if down := m.Down(); len(down) > 0 {
+		fmt.Fprintf(w, "This backup is partial. It is missing these keys, whose ranges were down:\n%s\n", backup.ListGaps(down))
 	}
 	if lost := lostBefore(m); len(lost) > 0 {
 		fmt.Fprintf(w, "This backup lacks these keys, which the cluster had lost. A restore keeps them unavailable:\n  %s\n", join(lost, "\n  ", spanRow.String))

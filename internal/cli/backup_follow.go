@@ -48,6 +48,8 @@ func (f *followFlags) check(cmd *cobra.Command, args []string) error {
 		return usagef(cmd, "--keep needs --follow")
 	case f.follow && switchedOn(cmd, "partial"):
 		return usagef(cmd, "a continuous backup cannot be --partial")
+	case (f.follow || f.forget) && cmd.Flags().Changed("prefix"):
+		return usagef(cmd, "a continuous backup takes every key, and no --prefix")
 	case f.baseEvery <= 0 || f.keep < 0 || f.stopWait < 0:
 		return usagef(cmd, "--base-every must be above zero, and --keep and --stop-wait must not be below")
 	}

@@ -55,12 +55,14 @@ func newPlacementSetCommand() *cobra.Command {
 		Short: "Give a prefix its home region",
 		Long: `Give the keys under a prefix a home region, and after it the regions that their
 leases fall back to. The longest prefix wins, and the empty prefix sets the default.
-'ledger move' does this for one account.
+For one account use 'ledger move', or leave out the closing brace, so that its
+archive moves too.
 
 With --only, every copy of the keys stays in those regions, spread over their zones.
 A range does with fewer replicas rather than leave. That takes five nodes in three
 zones. --wait then also waits until the other nodes have erased what they had.`,
 		Example: `  leasekeeper placement set --addr 127.0.0.1:7001 east/ east,central
+  leasekeeper placement set --wait 'east/{00000042' west
   leasekeeper placement set --wait eu/ eu --only`,
 		Args: arguments(2, 2),
 	}

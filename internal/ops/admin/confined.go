@@ -50,7 +50,7 @@ func nothingOutside() (*keys.Set, string) { return nil, "" }
 // remains names the keys under the survey's prefix that the node may have, and must not. The view is from before the call.
 func (l *Local) remains(req *api.SurveyRequest, view *membership.View) []*api.RangeGroup {
 	if view.Rules.Version < req.GetRulesVersion() {
-		return []*api.RangeGroup{{Reason: fmt.Sprintf("node %d has not yet heard of the policy", l.node)}}
+		return []*api.RangeGroup{{Reason: "some nodes have not yet heard of the policy"}}
 	}
 	outside, doing := l.Outside()
 	spans := outside.Within(keys.Prefix(req.GetPrefix())).Spans()

@@ -68,9 +68,9 @@ func (j judge) survives(r *stats.Report, without ...uint32) bool {
 
 // vitalRegion returns a region without which the range's voters have no majority, or
 // nothing. With fewer than three regions no layout avoids that, so it is not reported.
-// Nor is it of a confined range, which is judged by its zones.
+// The same goes for a range that is confined to fewer, which is judged by its zones.
 func (j judge) vitalRegion(desc *ranges.Descriptor) string {
-	if j.regions < regionsToLoseOne || j.view.Rules.Table.Confinement(desc) != nil {
+	if only := j.view.Rules.Table.Confinement(desc); j.regions < regionsToLoseOne || only != nil && len(only) < regionsToLoseOne {
 		return ""
 	}
 	for _, member := range desc.Replicas {

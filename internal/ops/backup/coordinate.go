@@ -85,7 +85,7 @@ func (c *coordinator) choose(ctx context.Context) (*instant, error) {
 		if time.Now().After(deadline) {
 			late++
 		}
-		_, down := errors.AsType[*DownError](err)
+		gaps, down := errors.AsType[*DownError](err)
 		if err == nil || down && late > 0 && c.opts.Partial && len(in.marks) > 0 {
 			return in, nil
 		}
@@ -100,7 +100,7 @@ func (c *coordinator) choose(ctx context.Context) (*instant, error) {
 		}
 		why := err.Error()
 		if down {
-			why = fmt.Sprintf("no holder has answered for some keys, starting with %v", in.missing[0])
+			why = fmt.Sprintf("no holder has answered for some keys, starting with %v", gaps.Gaps[0])
 		}
 		c.progress.Waiting.Store(&why)
 		system.Pause(ctx, min(pause/2+rand.N(pause), max(time.Until(deadline), firstCutPause)))

@@ -120,14 +120,15 @@ func (in *instant) release(ctx context.Context) {
 }
 
 // awaitMarks follows a cut that every named process has confirmed. It returns nil once
-// the marks cover every key, and a *DownError if they stop coming before that.
+// the marks cover every wanted key, and a *DownError if they stop coming before that.
 func (in *instant) awaitMarks(ctx context.Context) error {
 	following, stop := context.WithCancel(rpc.ForCluster(ctx, in.id))
 	in.stopFollowing = stop
 	for _, s := range in.sources {
 		in.following.Go(func() { in.follow(following, s) })
 	}
-	gaps := []keys.Span{{}}
+	wanted := keysUnder(in.opts.Prefixes)
+	gaps := wanted.Spans()
 	for latest := time.Now(); len(gaps) > 0 && time.Since(latest) < marksStall; {
 		if !system.Pause(ctx, markEvery) {
 			return ctx.Err()
@@ -140,6 +141,7 @@ func (in *instant) awaitMarks(ctx context.Context) error {
 		in.mu.Unlock()
 		if err == nil && news {
 			gaps, err = tile(in.marks)
+			gaps = spansOfAny(gaps, wanted)
 			latest = time.Now()
 		}
 		if err != nil {
@@ -149,11 +151,14 @@ func (in *instant) awaitMarks(ctx context.Context) error {
 	in.mu.Lock()
 	in.settled = true
 	in.mu.Unlock()
-	if len(gaps) == 0 {
-		return nil
+	var down []Gap
+	if len(gaps) > 0 {
+		down = in.name(ctx, gaps)
 	}
-	in.missing = in.name(ctx, gaps)
-	return &DownError{in.missing}
+	if err := in.leaveOutOthers(wanted, down); err != nil || len(down) == 0 {
+		return err
+	}
+	return &DownError{down}
 }
 
 // tile sorts marks, and returns the keys that they leave out.

@@ -63,6 +63,8 @@ type Manifest struct {
 	// PlacementCached means that the placement range was down, so Policies and Nearness
 	// are one node's last copy, and Revoked has only what the nodes that answered knew.
 	PlacementCached bool `json:"placement_cached,omitempty"`
+	// Prefixes, if there are any, have the only keys that were asked for. The others are among Missing.
+	Prefixes [][]byte `json:"prefixes,omitempty"`
 	// Pieces and Missing are each in key order, and together cover every key once.
 	Pieces  []Piece `json:"ranges"`
 	Missing []Gap   `json:"missing,omitempty"`

@@ -32,6 +32,8 @@ type Options struct {
 	BytesPerSecond, NodeBytesPerSecond int64
 	// Partial lets a backup leave out the ranges that are still down after Patience.
 	Partial bool
+	// Prefixes, if there are any, have the only keys that a backup takes. A range must end at each edge of theirs.
+	Prefixes [][]byte
 	// Shard is this command's share of the work.
 	Shard Shard
 	// Keys encrypt the backup, unless there are none.

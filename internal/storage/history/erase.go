@@ -11,15 +11,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/wire"
 )
 
-// erasedByte fills the effects of an erased record. The record keeps its length, so readers keep their places.
-const erasedByte = 0xff
-
-func (r *Record) erased() bool {
-	return len(r.Effects) > 0 && !slices.ContainsFunc(r.Effects, func(b byte) bool { return b != erasedByte })
-}
-
-// Erase takes the effects of the unwanted records so far out of the files. To a reader, those records are then
-// missing. It reads every segment, and calls rest after each, since it holds up the writing of others meanwhile.
+// Erase takes the effects of the unwanted records so far out of the files. To a reader of the files, those
+// are then missing. It reads every segment, and calls rest after each, since it holds up the writing of others meanwhile.
 func (l *Log) Erase(ctx context.Context, unwanted func(*Record) bool, rest func()) error {
 	segments, err := l.endAll()
 	for _, s := range segments {
@@ -56,19 +49,26 @@ func (l *Log) eraseFrom(s segment, unwanted func(*Record) bool) error {
 		return err
 	}
 	var b block
-	var record Record
 	// No reader gets past a block that is torn or damaged, and nothing can say what it has. So it goes, with the rest.
 	kept := make([]byte, 0, len(old))
 	for file := bytes.NewReader(old); b.readAt(file, int64(len(kept))) == nil; kept = append(kept, b.data...) {
-		for records := wire.NewReader(b.data[headerBytes:]); records.More() && record.read(&records) == nil; {
-			if !record.erased() && unwanted(&record) {
-				copy(record.Effects, bytes.Repeat([]byte{erasedByte}, len(record.Effects)))
-			}
-		}
-		b.seal()
+		b.erase(unwanted)
 	}
 	if bytes.Equal(kept, old) {
 		return nil
 	}
 	return disk.WriteFile(l.fs, l.path(s), kept)
+}
+
+// erase leaves each record its length, so that readers keep their places.
+func (b *block) erase(unwanted func(*Record) bool) {
+	var record Record
+	data := append(make([]byte, 0, len(b.data)), b.data[:headerBytes]...)
+	for records := wire.NewReader(b.data[headerBytes:]); records.More() && record.read(&records) == nil; data = record.appendTo(data) {
+		if record.erased = record.erased || unwanted(&record); record.erased {
+			clear(record.Effects)
+		}
+	}
+	b.data = data
+	b.seal()
 }

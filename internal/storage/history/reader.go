@@ -82,8 +82,8 @@ func (l *Log) firstAbove(after clock.Timestamp) uint64 {
 // Next returns the next record, which is good until the next call, or nil at the end of the
 // log. It may wait on the disk.
 func (r *Reader) Next() *Record {
-	for !r.rest.More() || r.record.read(&r.rest) != nil || r.record.erased() {
-		if (!r.rest.More() || r.rest.Err() != nil) && !r.fill() {
+	for !r.rest.More() || r.record.read(&r.rest) != nil || r.record.erased {
+		if !r.rest.More() && !r.fill() {
 			return nil
 		}
 	}

@@ -22,6 +22,26 @@ type Record struct {
 	ChangesLoss bool
 	// Effects are opaque to this package.
 	Effects []byte
+
+	// erased means that Effects have been overwritten. No reader returns such a record.
+	erased bool
+}
+
+// A record has one of these, in a byte.
+const (
+	ordinary uint8 = iota
+	changesLoss
+	erased
+)
+
+func (r *Record) kind() uint8 {
+	switch {
+	case r.erased:
+		return erased
+	case r.ChangesLoss:
+		return changesLoss
+	}
+	return ordinary
 }
 
 // maxRecordFraming is the most that encoding adds to a record's keys and effects.
@@ -35,7 +55,7 @@ func (r *Record) appendTo(buf []byte) []byte {
 	buf = wire.AppendBytes(wire.AppendBytes(buf, r.Span.Start), r.Span.End)
 	buf = wire.Append(wire.Append(buf, r.Generation), r.Epoch)
 	buf = wire.Append(wire.Append(wire.Append(buf, r.Time), r.Time-r.Previous), r.Time-r.Closed)
-	buf = wire.AppendBool(wire.Append(buf, r.Revision), r.ChangesLoss)
+	buf = wire.Append(wire.Append(buf, r.Revision), r.kind())
 	return wire.AppendBytes(buf, r.Effects)
 }
 
@@ -49,7 +69,11 @@ func (r *Record) read(from *wire.Reader) error {
 	wire.Read(from, &r.Closed)
 	r.Previous, r.Closed = r.Time-r.Previous, r.Time-r.Closed
 	wire.Read(from, &r.Revision)
-	r.ChangesLoss = from.Bool()
+	var kind uint8
+	if wire.Read(from, &kind); kind > erased {
+		from.Fail()
+	}
+	r.ChangesLoss, r.erased = kind == changesLoss, kind == erased
 	r.Effects = from.Bytes()
 	return from.Err()
 }

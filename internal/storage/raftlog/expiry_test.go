@@ -61,3 +61,29 @@ func TestNoFileKeepsAnExpiredEntry(t *testing.T) {
 		})
 	}
 }
+
+func TestAFenceGetsEveryFileDeletedAndKeepsWhatIsNeeded(t *testing.T) {
+	fs, opts := vfs.NewMem(), Options{SegmentBytes: 256 << 10, SegmentEntries: 50}
+	l := open(t, fs, opts)
+	g := l.Group(one)
+	for range 40 {
+		add(g, 1, 10)
+		flush(t, l)
+	}
+	fence, needed := l.Fence(), g.Last()-3
+	for writes := 0; ; writes++ {
+		gone, err := l.Deleted(fence)
+		if must(t, err); gone && writes == 0 || writes > 30 {
+			t.Fatalf("after %d writes, the files' being deleted is %t", writes, gone)
+		} else if gone {
+			break
+		}
+		l.Expire(fence)
+		size, _ := l.Size()
+		l.Truncate(size-l.Expired(), 1<<20, func(Key) uint64 { return needed })
+		flush(t, l)
+	}
+	if g.Base().Index != needed || g.Last() != needed+3 {
+		t.Errorf("the log has the entries after %d up to %d, and those after %d are needed", g.Base().Index, g.Last(), needed)
+	}
+}

@@ -1,9 +1,9 @@
 package state
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -21,6 +21,9 @@ const (
 	erasePause = 100 * time.Millisecond
 	// maxManifestFlushes replaces the manifest of a store of some dozens of tables twice.
 	maxManifestFlushes = 64
+	// Pebble keeps its manifest, and the one before.
+	keptManifests  = 2
+	manifestPrefix = "MANIFEST-"
 )
 
 // Erase returns once no table has anything of spans of users' keys, which must have been cleared: no value, no part
@@ -30,24 +33,22 @@ func (e *Engine) Erase(ctx context.Context, spans []keys.Span) error {
 		return err
 	}
 	// Responses lie in every bucket, and those that have been forgotten cannot even be listed.
-	if err := e.rewrite(ctx, prefixExtent(idPrefix)); err != nil {
+	extents := []extent{prefixExtent(idPrefix)}
+	for _, span := range spans {
+		extents = append(extents, dataExtent(extent{}, api.Space_SPACE_USER, span))
+	}
+	// The first pass takes everything to the last level, and outlasts any compaction that began while a snapshot was open.
+	if err := e.compactAll(ctx, extents); err != nil {
 		return err
 	}
-	for _, span := range spans {
-		x := dataExtent(extent{}, api.Space_SPACE_USER, span)
-		stored, err := e.storesAny(ctx, x)
-		if stored && err == nil {
-			if err = e.rewrite(ctx, x); err == nil {
-				stored, err = e.storesAny(ctx, x)
-			}
-		}
-		if err != nil {
-			return err
-		} else if stored {
-			return fmt.Errorf("the tables still have keys in %v", span)
-		}
+	touched, err := e.touchLastLevel(extents)
+	if err != nil {
+		return err
 	}
-	return errors.Join(e.replaceManifests(), e.awaitObsolete(ctx))
+	if err := errors.Join(e.compactAll(ctx, touched), e.replaceManifests(ctx)); err != nil {
+		return err
+	}
+	return e.awaitObsolete(ctx)
 }
 
 // awaitSnapshots flushes, and waits until no snapshot keeps a compaction from dropping what has been deleted so far.
@@ -69,61 +70,55 @@ func (e *Engine) awaitSnapshots(ctx context.Context) error {
 	return err
 }
 
-// storesAny also counts keys that have been deleted or replaced, and the deletions, which name them.
-func (e *Engine) storesAny(ctx context.Context, x extent) (bool, error) {
-	stats, err := e.db.ScanStatistics(ctx, x.lo, x.hi, pebble.ScanStatisticsOptions{})
-	return stats.BytesRead > 0, err
-}
-
-// rewrite compacts every table that overlaps x. Pebble rewrites a table of the last level only under one from
-// above, and a snapshot may have left deleted keys there. So each gets the deletion of a key that cannot exist.
-func (e *Engine) rewrite(ctx context.Context, x extent) error {
-	levels, err := e.db.SSTables()
-	if err != nil {
-		return err
-	}
-	var all extent
-	for level, tables := range levels {
-		for i := range tables {
-			if t := tableExtent(&tables[i]); t.overlaps(x) {
-				all = all.with(x)
-				if level == len(levels)-1 {
-					key := impossibleAfter(t.lo)
-					all, err = all.with(extent{key, keys.Next(key)}), errors.Join(err, e.db.Delete(key, pebble.NoSync))
-				}
-			}
-		}
-	}
-	if err != nil || all.lo == nil {
-		return err
-	}
-	return e.db.Compact(ctx, all.lo, all.hi, true)
-}
-
-// impossibleAfter returns a key that is too long to be stored, and sorts just after key.
-func impossibleAfter(key []byte) []byte { return slices.Concat(key, make([]byte, 2*batch.MaxKeyBytes)) }
-
-// replaceManifests is rid of the lists that name erased tables' first and last keys: the present one, and the one
-// that Pebble keeps before it. Pebble starts a new list only when enough has been added, which in a large store takes
-// too many flushes. That is left to do so in its own time.
-func (e *Engine) replaceManifests() error {
-	seen := map[string]bool{}
-	for range maxManifestFlushes {
-		store, err := pebble.Peek(e.dir, e.fs)
-		if err != nil {
-			return err
-		}
-		if seen[store.ManifestFilename] = true; len(seen) > 2 {
-			break
-		}
-		if err := errors.Join(e.db.Delete(impossibleAfter(formatKey), pebble.NoSync), e.db.Flush()); err != nil {
+func (e *Engine) compactAll(ctx context.Context, extents []extent) error {
+	for _, x := range extents {
+		if err := e.db.Compact(ctx, x.lo, x.hi, true); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// awaitObsolete waits until each table that is now on the disk has been deleted, or been found in use.
+// touchLastLevel deletes a key that cannot exist from each of the last level's tables that overlaps the extents, and returns
+// those keys. Pebble rewrites such a table only under one from above, and a snapshot may have left deleted keys in it.
+func (e *Engine) touchLastLevel(extents []extent) (touched []extent, _ error) {
+	levels, err := e.db.SSTables()
+	if err != nil {
+		return nil, err
+	}
+	for _, t := range levels[len(levels)-1] {
+		if slices.ContainsFunc(extents, tableExtent(&t).overlaps) {
+			key := impossibleAfter(t.Smallest.UserKey)
+			touched, err = append(touched, extent{key, keys.Next(key)}), errors.Join(err, e.db.Delete(key, pebble.NoSync))
+		}
+	}
+	return touched, err
+}
+
+// impossibleAfter returns a key that is too long to be stored, and sorts just after key.
+func impossibleAfter(key []byte) []byte { return slices.Concat(key, make([]byte, 2*batch.MaxKeyBytes)) }
+
+// replaceManifests is rid of the lists that name erased tables' first and last keys.
+// Pebble starts a new list only when enough has been added, which in a large store takes
+// too many flushes. That is left to do so in its own time.
+func (e *Engine) replaceManifests(ctx context.Context) error {
+	seen, key := map[string]bool{}, impossibleAfter(formatKey)
+	for range maxManifestFlushes {
+		store, err := pebble.Peek(e.dir, e.fs)
+		if err != nil {
+			return err
+		}
+		if seen[store.ManifestFilename] = true; len(seen) > keptManifests {
+			break
+		}
+		if err := errors.Join(e.db.Delete(key, pebble.NoSync), e.db.Flush()); err != nil {
+			return err
+		}
+	}
+	return e.db.Compact(ctx, key, keys.Next(key), false)
+}
+
+// awaitObsolete waits until each table and manifest that is now on the disk has been deleted, or been found in use.
 func (e *Engine) awaitObsolete(ctx context.Context) error {
 	var doubtful []string
 	for first := true; ; first = false {
@@ -132,7 +127,7 @@ func (e *Engine) awaitObsolete(ctx context.Context) error {
 			return err
 		}
 		if first {
-			doubtful = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasSuffix(name, tableSuffix) })
+			doubtful = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasSuffix(name, tableSuffix) && !isManifest(name) })
 		}
 		levels, err := e.db.SSTables()
 		if err != nil {
@@ -141,6 +136,11 @@ func (e *Engine) awaitObsolete(ctx context.Context) error {
 		unused := map[string]bool{}
 		for _, name := range names {
 			unused[name] = true
+		}
+		manifests := slices.DeleteFunc(names, func(name string) bool { return !isManifest(name) })
+		slices.SortFunc(manifests, func(a, b string) int { return cmp.Or(cmp.Compare(len(b), len(a)), cmp.Compare(b, a)) })
+		for _, name := range manifests[:min(len(manifests), keptManifests)] {
+			delete(unused, name)
 		}
 		for _, t := range slices.Concat(levels...) {
 			delete(unused, t.BackingSSTNum.String()+tableSuffix)
@@ -157,6 +157,8 @@ func (e *Engine) awaitObsolete(ctx context.Context) error {
 		}
 	}
 }
+
+func isManifest(name string) bool { return strings.HasPrefix(name, manifestPrefix) }
 
 func pauseErasing(ctx context.Context) error {
 	select {

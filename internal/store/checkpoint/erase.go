@@ -30,7 +30,8 @@ func (s *Scheduler) EraseLog(ctx context.Context) error {
 	}
 }
 
-// hasten lets checkpoints that only free space start at once, until the loop finds that done holds. With none, it does so once.
+// hasten lets checkpoints that only free space start at once, and retention end with its cause, until
+// the loop finds that done holds. With none, it does so once.
 func (s *Scheduler) hasten(ctx context.Context, done func() bool) error {
 	for finished := false; !finished; {
 		select {
@@ -40,7 +41,8 @@ func (s *Scheduler) hasten(ctx context.Context, done func() bool) error {
 		}
 		var found bool
 		if err := s.loop.OnLoop(ctx, func(ended func(error)) {
-			s.LastAt, found = s.loop.Now.Mono.Add(-TidyEvery), done == nil || done()
+			s.LastAt, s.extendedUntil = s.loop.Now.Mono.Add(-TidyEvery), 0
+			found = done == nil || done()
 			ended(nil)
 		}); err != nil {
 			return err
