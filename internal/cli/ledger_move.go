@@ -20,8 +20,11 @@ func newLedgerMoveCommand() *cobra.Command {
 		Use:   "move ACCOUNT --home REGION",
 		Short: "Serve an account from another region",
 		Long: `Give an account, with its archive, another home region, and wait until it is served
-there. It keeps its name, and calls go on meanwhile. It cannot leave the regions that
-'placement set --only' has given it. This needs an operator's certificate.`,
+there. It keeps its name, and calls go on meanwhile. A name takes along the accounts
+under it, so east/acct_1NfZ moves that whole merchant.
+
+An account cannot leave the regions that 'placement set --only' has given it. With
+TLS this needs an admin's certificate.`,
 		Example: "  leasekeeper ledger move east/42 --home west",
 		Args:    arguments(1, 1),
 	}
@@ -31,7 +34,9 @@ there. It keeps its name, and calls go on meanwhile. It cannot leave the regions
 	require(cmd, "home")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		prefix, ok := account.PrefixOf(args[0])
-		if !ok {
+		if region, number, _ := account.SplitName(args[0]); account.IsNamed(region, number) {
+			prefix = region
+		} else if !ok {
 			return usagef(cmd, "%q is not the name of an account, such as east/42", args[0])
 		}
 		resp, err := ask(cmd, placing.cluster, api.AdminClient.ListPlacement, &api.ListPlacementRequest{})

@@ -55,11 +55,10 @@ func (r *erasure) succeeded() bool {
 	}
 }
 
-// stop waits for the goroutine, if there is one, and returns nil.
-func (r *erasure) stop() *erasure {
+// stop waits for the goroutine, if there is one.
+func (r *erasure) stop() {
 	if r != nil {
 		r.cancel()
 		<-r.done
 	}
-	return nil
 }

@@ -93,11 +93,13 @@ func (e *Eraser) Run(ctx context.Context) {
 		switch {
 		case running == nil:
 		case len(running.keys.Minus(absent).Spans()) > 0:
-			running = running.stop()
+			running.stop()
+			running = nil
 		case running.succeeded() && ctx.Err() == nil:
 			e.cfg.Logger.Info("erased keys that belong in other regions", "spans", len(running.keys.Spans()))
 			erased = keys.NewSet(slices.Concat(erased.Spans(), running.keys.Spans())...)
-			running = running.stop()
+			running.stop()
+			running = nil
 		}
 		unsaved = unsaved || !erased.Equal(e.erased)
 		e.mu.Lock()
