@@ -252,7 +252,7 @@ type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The timestamp of its log entry. It rises along the history of each key.
 	Timestamp int64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// The same as timestamp, except that all the parts of a transaction share an earlier one.
+	// The same as timestamp, except that all the parts of a transaction share one, which may be earlier.
 	CommitTime int64 `protobuf:"varint,2,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	// The key group's revision afterwards.
 	Revision int64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`

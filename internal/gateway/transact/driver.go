@@ -29,8 +29,9 @@ type Config struct {
 	// Send takes a request to its range's leaseholder, and retries for StepTimeout. It calls done
 	// once, perhaps before it returns, with a response that has a vote or an error.
 	Send func(req *api.Request, done func(*api.Response))
-	// RangeOf returns a name that a key group shares with the others of its range. If it is nil, each group stands alone.
-	RangeOf func(group []byte) []byte
+	// RangeOf returns a name that a key group shares with the others of its range. It also reports whether
+	// the range's holder seems to be in another region. If it is nil, each group stands alone.
+	RangeOf func(group []byte) (name []byte, abroad bool)
 	// Now returns the cluster's time. It is only this machine's while KnowsTime reports false.
 	Now       func() clock.Wall
 	KnowsTime func() bool
@@ -109,32 +110,40 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 		// No feed or backup has it, so it need follow nothing. Its votes would spread a reader's timestamp to others' writes.
 		r.caller.After = 0
 	}
-	r.lastWaits = given.LastPartWaits
+	if given.LastPartWaits {
+		r.last = len(groups) - 1
+	}
 	for i, part := range t.Parts {
 		r.parts[i].prepare = &api.Step{Part: part, Groups: groups, BeganUnixMilli: req.Id.UnixMilli - int64(given.WaitedMillis)}
 	}
 	if r.ofLegs = allLegs(&t); r.ofLegs {
 		for i := range r.parts {
-			r.parts[i].rangeName = d.rangeOf(groups[i])
+			r.parts[i].rangeName, r.parts[i].abroad = d.rangeOf(groups[i])
 		}
 	}
 	if r.together() {
 		// A late copy of that step could follow a refusal, so the run must then go on to the first part's vote.
-		r.postTogether(func() { d.prepare(r, groups, len(content)) })
+		r.postTogether(func() { d.prepare(r, len(content)) })
 	} else if refusal := d.refuseIfBusy(groups, r.ofLegs); refusal != nil {
 		r.answer(&api.Response{Error: refusal})
 	} else {
-		d.prepare(r, groups, len(content))
+		d.prepare(r, len(content))
 	}
 }
 
 // prepare begins the first phase of a caller's run, whose parts have the given size.
-func (d *Driver) prepare(r *run, groups [][]byte, size int) {
-	if r.began = d.cfg.Now(); r.lastWaits {
-		groups = groups[:len(groups)-1] // Its prepare may never be sent.
-	}
+func (d *Driver) prepare(r *run, size int) {
+	r.began = d.cfg.Now()
 	d.mu.Lock()
-	d.intake.sent(groups, r.began)
+	if r.ofLegs && r.last == none {
+		r.last = d.lastLeg(r.parts)
+	}
+	for i := range r.parts {
+		if p := &r.parts[i]; i != r.last || r.ofLegs {
+			p.counted = true
+			d.intake.add(p.group, r.began)
+		}
+	}
 	if r.ofLegs {
 		d.forgets.giveTo(r)
 	}

@@ -56,24 +56,32 @@ func (in intake) busy(groups [][]byte, ofLegs bool, now clock.Wall) []byte {
 	return nil
 }
 
-func (in intake) sent(groups [][]byte, at clock.Wall) {
-	for _, group := range groups {
-		v := in[string(group)]
-		if v == nil {
-			v = new(awaitedVotes)
-			in[string(group)] = v
-		}
-		v.sent = append(v.sent, at)
+// awaited counts the votes that a group has yet to give.
+func (in intake) awaited(group []byte) int {
+	if v := in[string(group)]; v != nil {
+		return len(v.sent)
 	}
+	return 0
 }
 
-// answered takes the time that was given to sent.
-func (in intake) answered(group []byte, at clock.Wall) {
+func (in intake) add(group []byte, at clock.Wall) {
 	v := in[string(group)]
-	if i := slices.Index(v.sent, at); len(v.sent) > 1 {
-		copy(v.sent[1:], v.sent[:i]) // Few are before it, and thousands may follow.
-		v.sent, v.reached = v.sent[1:], max(v.reached, at)
-	} else {
+	if v == nil {
+		v = new(awaitedVotes)
+		in[string(group)] = v
+	}
+	v.sent = append(v.sent, at)
+}
+
+// remove takes the time that was given to add. The prepare has been answered, or else will never be sent.
+func (in intake) remove(group []byte, at clock.Wall, answered bool) {
+	v := in[string(group)]
+	if len(v.sent) == 1 {
 		delete(in, string(group))
+		return
+	}
+	copy(v.sent[1:], v.sent[:slices.Index(v.sent, at)]) // Few are before it, and thousands may follow.
+	if v.sent = v.sent[1:]; answered {
+		v.reached = max(v.reached, at)
 	}
 }

@@ -31,7 +31,8 @@ func unreachable(failure *api.Error) bool {
 // noteOutage follows a run that could not be finished without the given groups.
 func (d *Driver) noteOutage(who identity, groups [][]byte) {
 	for _, group := range groups {
-		name, o := d.rangeOf(group), &d.outages
+		name, _ := d.rangeOf(group)
+		o := &d.outages
 		o.mu.Lock()
 		if _, known := o.probing[name]; !known {
 			o.probing[name] = false
@@ -41,11 +42,11 @@ func (d *Driver) noteOutage(who identity, groups [][]byte) {
 	}
 }
 
-func (d *Driver) rangeOf(group []byte) string {
-	if d.cfg.RangeOf == nil {
-		return string(group)
+func (d *Driver) rangeOf(group []byte) (name string, abroad bool) {
+	if d.cfg.RangeOf != nil {
+		group, abroad = d.cfg.RangeOf(group)
 	}
-	return string(d.cfg.RangeOf(group))
+	return string(group), abroad
 }
 
 // refuseIfDown returns the refusal of a new transaction that has a part in a range which is down, or nil.
@@ -74,7 +75,7 @@ func (d *Driver) down(group []byte) bool {
 	if o.mu.Unlock(); none {
 		return false
 	}
-	name := d.rangeOf(group)
+	name, _ := d.rangeOf(group)
 	o.mu.Lock()
 	probing, down := o.probing[name]
 	if down {

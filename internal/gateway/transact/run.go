@@ -22,8 +22,9 @@ type run struct {
 	caller *api.Request
 	// began is when the caller's prepares were counted in the driver's intake.
 	began clock.Wall
-	// lastWaits is Transaction.LastPartWaits.
-	lastWaits bool
+	// last is the part that is prepared only once all the others have voted yes, or none. None of those can
+	// then be aborted until it has voted no, so they all hold their locks while it is tried.
+	last int
 	// ofLegs means that the run is a caller's, and that all its parts are legs of a transfer.
 	ofLegs bool
 	// unlessDriven is as in an adoption.
@@ -44,8 +45,11 @@ type run struct {
 // part is what a run knows of one part.
 type part struct {
 	group []byte
-	// rangeName is by Config.RangeOf, and is set only in a run of legs.
+	// rangeName and abroad are by Config.RangeOf, and are set only in a run of legs.
 	rangeName string
+	abroad    bool
+	// counted means that the driver's intake awaits its vote, and forgets that its commit was sent as the last.
+	counted, forgets bool
 	// prepare is the caller's part, until it has been sent.
 	prepare *api.Step
 	// sent is the last step to be sent. Each is sent once, since Config.Send retries.
@@ -58,7 +62,7 @@ type part struct {
 func (p *part) standing() api.Standing { return p.answer.GetVote().GetStanding() }
 
 func (d *Driver) newRun(who identity, groups [][]byte, epochs []uint64) *run {
-	r := &run{driver: d, identity: who, epochs: epochs, poll: txn.NewPoll(len(groups)), parts: make([]part, len(groups))}
+	r := &run{driver: d, identity: who, epochs: epochs, last: none, poll: txn.NewPoll(len(groups)), parts: make([]part, len(groups))}
 	for i, group := range groups {
 		r.parts[i].group = group
 	}
@@ -70,16 +74,13 @@ func (r *run) hear(i int, asked api.Verb, resp *api.Response) {
 		r.leave()
 		return
 	}
-	if asked == api.Verb_VERB_PREPARE && !r.waits(i) {
-		r.driver.mu.Lock()
-		r.driver.intake.answered(r.parts[i].group, r.began)
-		r.driver.mu.Unlock()
-	}
 	if resp.RecoveryEpoch > r.expectedEpoch(i) {
 		r.driver.LearnEpoch(ranges.EpochSpan{Span: keys.GroupSpan(r.parts[i].group), Space: api.Space_SPACE_USER, Epoch: ranges.RecoveryEpoch(resp.RecoveryEpoch)})
 	}
 	r.mu.Lock()
-	r.awaited--
+	if r.awaited--; asked == api.Verb_VERB_PREPARE {
+		r.uncount(&r.parts[i], true)
+	}
 	if p := &r.parts[i]; resp.Vote == nil {
 		p.failure = resp.Error
 	} else if r.poll.Hear(i, asked, resp.Vote); p.standing() < txn.Committed {
@@ -127,31 +128,41 @@ func (r *run) advanceAndUnlock() {
 	}
 }
 
-// waits reports whether a part is prepared only once all the others have voted yes. None of those can
-// then be aborted until this one has voted no, so they all hold their locks while it is tried.
-func (r *run) waits(part int) bool { return r.lastWaits && part == len(r.parts)-1 }
+// uncount follows the answer to a part's prepare, or the end of a run that has never sent that.
+func (r *run) uncount(p *part, answered bool) {
+	if p.counted {
+		r.driver.mu.Lock()
+		defer r.driver.mu.Unlock()
+		p.counted = false
+		r.driver.intake.remove(p.group, r.began, answered)
+	}
+}
 
 // next returns the step that is due for a part, or nil.
 func (r *run) next(i int, verdict api.Verb) *api.Request {
 	p := &r.parts[i]
-	if r.waits(i) && verdict != api.Verb_VERB_INQUIRE {
+	if i == r.last && p.prepare != nil && verdict != api.Verb_VERB_INQUIRE {
 		p.prepare = nil // The others' votes have decided.
+		r.uncount(p, false)
 	}
 	step := p.prepare
 	switch {
-	case step != nil && r.waits(i) && r.find(func(v *api.Vote) bool { return v.GetStanding() != txn.Prepared }) < i:
+	case step != nil && i == r.last && !r.othersHave(i, txn.Prepared):
 		return nil
 	case step != nil:
 		step.Verb, p.prepare = api.Verb_VERB_PREPARE, nil
+		step.Last = i == r.last && r.ofLegs
 	case i > 0 && r.asksFirst(), verdict == p.sent, verdict == api.Verb_VERB_FORGET, !r.poll.Needs(i, verdict):
 		return nil
 	case verdict == api.Verb_VERB_INQUIRE && p.sent == api.Verb_VERB_PREPARE && p.failure == nil:
 		return nil // An inquiry would abort a prepare that is only waiting for its turn.
 	default:
 		step = &api.Step{Verb: verdict, UnlessDriven: r.asksFirst()}
-		if verdict == api.Verb_VERB_COMMIT || verdict == api.Verb_VERB_SETTLE_COMMIT {
-			step.CommitTime, step.CommitDay = int64(r.poll.CommitTime()), r.poll.CommitDay()
-		}
+		step.Last = verdict == api.Verb_VERB_COMMIT && r.commitsLast(i)
+		p.forgets = step.Last
+	}
+	if step.Last || step.Verb == api.Verb_VERB_COMMIT || step.Verb == api.Verb_VERB_SETTLE_COMMIT {
+		step.CommitTime, step.CommitDay = int64(r.poll.CommitTime()), r.poll.CommitDay()
 	}
 	step.Group, step.Digest, p.sent = p.group, r.digest, step.Verb
 	step.ExpectedEpochs, step.ExpectedEpoch = r.epochs, r.expectedEpoch(i)
@@ -169,6 +180,9 @@ func (r *run) next(i int, verdict api.Verb) *api.Request {
 func (r *run) end(verdict api.Verb) {
 	d, resolved := r.driver, verdict == api.Verb_VERB_FORGET
 	r.ended = true
+	if r.last != none && r.parts[r.last].prepare != nil {
+		r.uncount(&r.parts[r.last], false)
+	}
 	torn := r.torn()
 	if resolved && torn != nil {
 		d.cfg.Logger.Error("a transaction has committed, and a recovery or restore may have lost its part in one key group",
@@ -188,7 +202,7 @@ func (r *run) end(verdict api.Verb) {
 	}
 	d.forgets.resolvedBy = max(d.forgets.resolvedBy, r.latest())
 	for i := range r.parts {
-		if r.poll.Needs(i, verdict) {
+		if r.poll.Needs(i, verdict) && !r.parts[i].forgets {
 			d.forgets.add(r, &r.parts[i])
 		}
 	}

@@ -2,6 +2,7 @@ package txn_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -23,24 +24,27 @@ import (
 )
 
 // TestModelOfLegs is TestModel for the ledger's transfers and captures, among three accounts that start in one range, which then splits.
-// Each driver has its own idea of the ranges, so one attempt of a request may post its legs together while another asks for votes.
+// Each driver has its own idea of the ranges, so one attempt of a request may post its legs together while another asks for votes, in any order.
+// The accounts' clocks differ, and the second's is past midnight.
 func TestModelOfLegs(t *testing.T) {
 	t.Parallel()
-	var voted, together int
+	var voted, last, together int
 	for seed := range *walks / 4 {
 		m := newLegsModel(seed)
 		if err := m.walk(); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		voted, together = voted+m.voted, together+m.together
+		voted, last, together = voted+m.voted, last+m.last, together+m.together
 	}
-	if t.Logf("%d legs were committed after votes, and %d transfers posted together", voted, together); voted == 0 || together == 0 {
+	if t.Logf("%d legs were committed after votes, %d of them as they voted, and %d transfers posted together", voted, last, together); voted == last || last == 0 || together == 0 {
 		t.Error("the model tests too little")
 	}
 }
 
 // Each account starts with funds, of which some are held. Every debit has a floor of 0.
 const funds, held = 10, 4
+
+const dayMillis = 24 * 60 * 60 * 1000
 
 var accountGroups = []string{"e/{00000000}", "e/{00000001}", "e/{00000002}"}
 
@@ -51,8 +55,10 @@ type legsModel struct {
 	memory map[string]txn.Memory
 	parts  map[string][]byte
 	splits []int
-	time   clock.Timestamp
-	books  *account.Books
+	clocks map[string]clock.Timestamp
+	// unixMilli is the time of the step that is being taken.
+	unixMilli int64
+	books     *account.Books
 	// stepping is the group and the ID of the step that is being taken, and span has the keys of its range.
 	stepping string
 	span     keys.Span
@@ -64,7 +70,17 @@ type legsModel struct {
 	// calm means that the faults have ended, and so have the wounds.
 	calm bool
 
-	voted, together int
+	// histories has what each transaction's parts have logged.
+	histories map[txn.ID]*partsHistory
+
+	voted, last, together int
+}
+
+type partsHistory struct {
+	// These are the latest of any part.
+	voted, resolved clock.Timestamp
+	day             int64
+	committed       *txn.Record
 }
 
 // legsCall is one request, with what its attempts have been told.
@@ -80,7 +96,8 @@ type legsCall struct {
 
 func newLegsModel(seed uint64) *legsModel {
 	m := &legsModel{random: rand.New(rand.NewPCG(seed, 1)), keys: map[string]batch.Record{}, memory: map[string]txn.Memory{}, parts: map[string][]byte{}}
-	expires := modelUnixMilli + 1000
+	m.clocks, m.histories, m.unixMilli = map[string]clock.Timestamp{}, map[txn.ID]*partsHistory{}, modelUnixMilli
+	expires := modelUnixMilli + 2*dayMillis
 	for _, group := range accountGroups {
 		for name, value := range map[string]string{
 			account.HeadKey: fmt.Sprintf("%d 0 0 %d 0 0", funds, int64(account.HoldingMark)), account.FundsKey: fmt.Sprintf("%d %d 1 0", funds-held, held),
@@ -111,7 +128,7 @@ func (*legsModel) Scan(keys.Span, bool, func([]byte, batch.Record) bool) error {
 func (m *legsModel) Recall() (txn.Memory, error) { return m.memory[m.stepping], nil }
 
 func (m *legsModel) evaluate(b *api.Batch, stage batch.Stage) (*api.Response, *batch.Evaluator) {
-	resp, e := new(api.Response), &batch.Evaluator{UnixMilli: modelUnixMilli, Stage: stage, Books: m.books}
+	resp, e := new(api.Response), &batch.Evaluator{UnixMilli: m.unixMilli, Stage: stage, Books: m.books}
 	check(e.Run(b, m, m.span, 1, resp))
 	return resp, e
 }
@@ -168,30 +185,65 @@ func (m *legsModel) step(req *api.Request) *api.Response {
 			return driven
 		}
 	}
-	m.stepping, m.time = string(step.Group)+id.String(), max(m.time, clock.Timestamp(step.CommitTime))+1
+	group := string(step.Group)
+	now := max(m.clocks[group], clock.Timestamp(max(step.CommitTime, req.After))) + 1 + clock.Timestamp(m.random.IntN(9))
+	if m.stepping, m.clocks[group], m.unixMilli = group+id.String(), now, modelUnixMilli; group == accountGroups[1] {
+		m.unixMilli += dayMillis
+	}
 	_, table := m.enter(step.Group)
-	d, err := table.Decide(id, step, txn.Holder{Time: m.time, Now: modelUnixMilli, Span: m.span}, m)
+	d, err := table.Decide(id, step, txn.Holder{Time: now, Now: m.unixMilli, Span: m.span}, m)
 	if check(err); d.Vote == nil {
 		return nil
 	}
-	for _, r := range d.Drop {
-		delete(m.parts, string(r.Group)+r.ID.String())
-		for name, data := range m.parts {
-			if other, _ := txn.DecodeRecord(data); !r.Open() && other.Open() && other.ID == r.ID {
-				m.fail("a part was forgotten while %s is open", name)
-			}
+	if d.Save != nil {
+		m.save(d.Save, now)
+		if !d.Save.Open() && step.Verb == api.Verb_VERB_PREPARE {
+			m.last++
 		}
 	}
-	if d.Save != nil {
-		if m.parts[m.stepping] = d.Save.Encode(); !d.Save.Open() {
-			m.voted++
-		}
+	if d.Forget {
+		m.drop(d.Save, now+1) // Its own resolution is in this write.
+	}
+	for _, r := range d.Drop {
+		m.drop(r, now)
 	}
 	if d.Remember {
 		m.memory[m.stepping] = txn.Memory{Found: true, Digest: step.Digest, Vote: d.Vote}
 		m.together += min(len(d.Vote.Together), 1)
 	}
-	return &api.Response{Vote: d.Vote}
+	return &api.Response{Vote: d.Vote, Timestamp: int64(now)}
+}
+
+func (m *legsModel) save(r *txn.Record, now clock.Timestamp) {
+	h := m.histories[r.ID]
+	if h == nil {
+		h = new(partsHistory)
+		m.histories[r.ID] = h
+	}
+	if _, voted := m.parts[m.stepping]; !voted {
+		h.voted, h.day = max(h.voted, now), max(h.day, m.unixMilli/dayMillis)
+	}
+	if m.parts[m.stepping] = r.Encode(); r.Open() {
+		return
+	}
+	m.voted++
+	if h.resolved, h.committed = max(h.resolved, now), cmp.Or(h.committed, r); r.Time != h.voted || r.Time != h.committed.Time || r.Day != h.day {
+		m.fail("a leg has committed at %d on day %d, and the first at %d. The latest vote was at %d, and for day %d", r.Time, r.Day, h.committed.Time, h.voted, h.day)
+	}
+}
+
+func (m *legsModel) drop(r *txn.Record, now clock.Timestamp) {
+	if delete(m.parts, string(r.Group)+r.ID.String()); r.Open() {
+		return
+	}
+	if resolved := m.histories[r.ID].resolved; now <= resolved {
+		m.fail("a part was forgotten at %d, and another committed at %d", now, resolved)
+	}
+	for name, data := range m.parts {
+		if other, _ := txn.DecodeRecord(data); other.Open() && other.ID == r.ID {
+			m.fail("a part was forgotten while %s is open", name)
+		}
+	}
 }
 
 // post takes some money out of an account, if it can do so beside the open legs.
@@ -210,11 +262,11 @@ func (m *legsModel) newDriver() *transact.Driver {
 		Send: func(req *api.Request, done func(*api.Response)) {
 			m.inFlight = append(m.inFlight, message{req: req, done: done})
 		},
-		RangeOf: func(group []byte) []byte {
-			if oneRange {
-				return nil
+		RangeOf: func(group []byte) (name []byte, abroad bool) {
+			if abroad = m.random.IntN(2) == 0; oneRange {
+				return nil, abroad
 			}
-			return group
+			return group, abroad
 		},
 		Now: func() clock.Wall { return clock.Wall(modelUnixMilli * time.Millisecond) }, Logger: slog.New(slog.DiscardHandler),
 	})
