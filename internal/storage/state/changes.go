@@ -12,11 +12,15 @@ import (
 // the commits of a backlog, each of which would otherwise copy its changes five times in growing.
 const maxSpareChanges = 8 << 20
 
+// rowsAhead is how far the fetching of rows runs ahead of holding them. Each is otherwise a cache miss.
+const rowsAhead = 8
+
 // changes gathers sets and deletes until something must see them. They then go to
 // Pebble in key order, which its skip lists take far faster, and only the last for
 // each key.
 type changes struct {
-	list []change
+	// spare is for sorting list.
+	list, spare []change
 	// data has each change's key, and then its value.
 	data []byte
 	// deleted says that a key has been deleted since the last commit, and written that a user's key has changed.
@@ -28,9 +32,9 @@ type changes struct {
 	heldTails []*tail
 }
 
-// change marks out its part of data. A later one starts further on.
+// change marks out its part of data, which a Writer's caller keeps far below 4 GB.
 type change struct {
-	key, value, end int
+	key, value, end uint32
 	deletes         bool
 }
 
@@ -39,7 +43,7 @@ func (c *changes) set(key []byte, size int) []byte {
 	start := len(c.data)
 	value := start + len(key)
 	c.data = append(slices.Grow(c.data, len(key)+size), key...)[:value+size]
-	c.list = append(c.list, change{key: start, value: value, end: value + size})
+	c.list = append(c.list, change{key: uint32(start), value: uint32(value), end: uint32(value + size)})
 	return c.data[value:]
 }
 
@@ -52,8 +56,12 @@ func (c *changes) key(ch change) []byte { return c.data[ch.key:ch.value] }
 
 // moveTo leaves no changes, even if it fails.
 func (c *changes) moveTo(b *pebble.Batch) (err error) {
-	slices.SortFunc(c.list, func(x, y change) int { return cmp.Or(bytes.Compare(c.key(x), c.key(y)), x.key-y.key) })
+	c.spare = slices.Grow(c.spare[:0], len(c.list))
+	c.sort(c.list, 0)
 	for i, ch := range c.list {
+		if i+rowsAhead < len(c.list) {
+			c.rows.prefetch(c.key(c.list[i+rowsAhead]))
+		}
 		key, value := c.key(ch), c.data[ch.value:ch.end]
 		if i+1 < len(c.list) && bytes.Equal(key, c.key(c.list[i+1])) {
 			continue
@@ -73,7 +81,7 @@ func (c *changes) moveTo(b *pebble.Batch) (err error) {
 	}
 	c.list, c.data = c.list[:0], c.data[:0]
 	if cap(c.data) > maxSpareChanges {
-		c.list, c.data = nil, nil
+		c.list, c.spare, c.data = nil, nil, nil
 	}
 	return err
 }

@@ -42,7 +42,7 @@ func (in *Incoming) Install() error {
 // flushes, where each ingest would sync files of its own and hold up commits.
 func (in *Incoming) installBatch() error {
 	e, w := in.engine, in.engine.NewWriter()
-	defer w.batch.Close()
+	defer w.close()
 	var old []extent
 	err := withCursor(e.db, func(c *cursor) (err error) {
 		old, err = c.extents(in.State.Desc.Space, in.State.Desc.Span, 0)

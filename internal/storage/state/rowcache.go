@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
+
+	"tallybrook.example/leasekeeper/internal/base/prefetch"
 )
 
 const (
@@ -156,6 +158,13 @@ func (c *rowCache) find(key []byte) (r *row, stamp uint32) {
 	}
 	hash := xxhash.Sum64(key)
 	return &c.table[uint64(uint32(hash))*uint64(len(c.table))>>32], uint32(hash >> 32)
+}
+
+// prefetch fetches what hold will need.
+func (c *rowCache) prefetch(key []byte) {
+	if r, _ := c.find(key); r != nil {
+		prefetch.Between(r, &r.data[1])
+	}
 }
 
 // writtenBits returns a key's two bits in its row's filter.

@@ -142,7 +142,7 @@ func (e *Engine) mergeRecordTables(ctx context.Context, levels [][]pebble.SSTabl
 	// Pebble rewrites a table of the last level only under one from above. These keys are never stored,
 	// so deleting them only makes tables that span the records, on either side of separateTables' bound.
 	w := e.NewWriter()
-	defer w.batch.Close()
+	defer w.close()
 	for _, key := range [][]byte{{notePrefix}, {rangePrefix, 0xff}, {sparePrefix}, {spareTombstonePrefix}} {
 		w.fail(w.batch.Delete(key, nil))
 	}

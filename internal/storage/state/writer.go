@@ -39,7 +39,7 @@ type Writer struct {
 
 // NewWriter returns a Writer with no changes.
 func (e *Engine) NewWriter() *Writer {
-	return &Writer{engine: e, batch: e.db.NewIndexedBatch(), changes: changes{rows: &e.rows, tails: &e.tails}, view: view{rows: &e.rows}}
+	return &Writer{engine: e, batch: e.db.NewBatch(), changes: changes{rows: &e.rows, tails: &e.tails}, view: view{rows: &e.rows}}
 }
 
 // fail records err, if it is the first, and reports whether there has been any.
@@ -55,8 +55,21 @@ func (w *Writer) look() error {
 		w.closeCursor()
 		w.seen = commits
 	}
+	if !w.batch.Indexed() {
+		// Most commits read nothing, and so need no index.
+		plain := w.batch
+		defer plain.Close()
+		if w.batch = w.engine.db.NewIndexedBatch(); !plain.Empty() {
+			if err := w.batch.Apply(plain, nil); err != nil {
+				return err
+			}
+		}
+	}
 	return cmp.Or(w.changes.moveTo(w.batch), w.view.refresh(w.batch))
 }
+
+// close lets the engine use the batch's memory again.
+func (w *Writer) close() { _ = w.batch.Close() }
 
 func (w *Writer) closeCursor() { w.fail(w.view.close()) }
 
@@ -114,7 +127,10 @@ func (w *Writer) Commit() error {
 	if !w.fail(w.changes.moveTo(w.batch)) {
 		w.fail(w.engine.commit(w.batch))
 	}
-	w.batch.Reset()
+	if w.batch.Reset(); w.batch.Indexed() {
+		w.fail(w.batch.Close())
+		w.batch = w.engine.db.NewBatch()
+	}
 	if w.changes.deleted || len(w.clearing) > 0 {
 		w.engine.tidiness.deleted.Store(true)
 	}
