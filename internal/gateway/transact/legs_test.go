@@ -123,12 +123,12 @@ func TestABusyAccountIsAskedLastAndSoIsAnyOnABusyNode(t *testing.T) {
 	s := newScripted(t)
 	for n := range busyCalls {
 		from, to, want := fmt.Sprint("a", n), fmt.Sprint("b", n), "PREPARE %[1]s/{00000000} PREPARE %[2]s/{00000001}"
-		if n <= busyVotes {
+		switch {
+		case n < busyVotes:
 			from = "float"
-		}
-		if n == busyVotes {
-			want = "PREPARE %[2]s/{00000001}"
-		} else if n == busyCalls-1 {
+		case n == busyVotes:
+			from, want = "float", "PREPARE %[2]s/{00000001}"
+		case n == busyCalls-1:
 			want = "PREPARE %[1]s/{00000000}"
 		}
 		s.request = transferOf(n, from, to)
