@@ -11,8 +11,8 @@ import (
 const (
 	// busyVotes are awaited from an account that takes about a hundred transfers a second from this node alone.
 	busyVotes = 4
-	// busyCalls are under way only for a batch, or on a node that is short of CPU.
-	busyCalls = 512
+	// busyCalls are under way for a batch, or at about 900 transfers a second, which cost the cluster up to a core.
+	busyCalls = 64
 	// none stands for no part.
 	none = -1
 )
