@@ -60,7 +60,8 @@ type Store interface {
 	Status() stats.Status
 	Now() clock.Wall
 	Descriptors(space api.Space) iter.Seq2[*ranges.Descriptor, ranges.NodeID]
-	Reports(done func([]stats.Report))
+	// Survey may leave out the replicas that follow a healthy leader, or wait to campaign.
+	Survey(done func([]stats.Report))
 	Report(id ranges.ID, done func(stats.Report, bool))
 	Split(id ranges.ID, key []byte, right ranges.ID, done func(error))
 	Measure(id ranges.ID, done func(size int64, err error))

@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	// A glance reads a counter. A survey takes the store's loop past every replica.
+	// A glance reads a counter. A survey takes the store's loop past every lease.
 	glanceEvery = 250 * time.Millisecond
 	// Surveys are this far apart while there is work, while there are requests or
 	// troubled peers, and otherwise.
@@ -139,7 +139,7 @@ func (d *driver) glance() {
 	}
 	d.flow.recount(len(status.Peers)+1, latest.countedAt, now)
 	d.surveyedAt, d.view, d.requests = now, view, requests
-	reports := await(d.cfg.Store.Reports)
+	reports := await(d.cfg.Store.Survey)
 	if d.stirred = d.survey(reports, now); d.stirred {
 		d.flow.weigh(reports, d.cluster)
 	}

@@ -148,7 +148,7 @@ func (f fakeStore) Measure(id ranges.ID, done func(int64, error)) {
 	done(f.Estimate(f.descs[id]))
 }
 
-func (f *fake) Reports(done func([]stats.Report)) {
+func (f *fake) Survey(done func([]stats.Report)) {
 	defer f.lock()()
 	var reports []stats.Report
 	for _, id := range slices.Sorted(maps.Keys(f.descs)) {

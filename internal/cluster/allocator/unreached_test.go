@@ -28,8 +28,8 @@ func (s cutOff) Report(id ranges.ID, done func(stats.Report, bool)) {
 	s.fakeStore.Report(id, func(r stats.Report, ok bool) { done(s.mark(r), ok) })
 }
 
-func (s cutOff) Reports(done func([]stats.Report)) {
-	s.fakeStore.Reports(func(reports []stats.Report) {
+func (s cutOff) Survey(done func([]stats.Report)) {
+	s.fakeStore.Survey(func(reports []stats.Report) {
 		for i := range reports {
 			reports[i] = s.mark(reports[i])
 		}

@@ -39,10 +39,9 @@ func (u Urgency) Compare(other Urgency) int {
 	}
 }
 
-// Budget limits how much the keeper starts at once. The caller queues
-// what it refuses, and sets the allowance for elections.
+// Budget limits how many moves the keeper starts at once. The caller queues what it refuses.
 type Budget struct {
-	Elections, Moves, Balances int
+	Moves, Balances int
 }
 
 // Refill starts a tick for a node that holds the given number of leases.
@@ -73,8 +72,6 @@ func (b *Budget) account(d Decision, system bool) *int {
 	switch {
 	case system:
 		return nil
-	case d.Action == Campaign:
-		return &b.Elections
 	case d.Action == Move && d.Reason == Balancing:
 		return &b.Balances
 	case d.Action == Move:

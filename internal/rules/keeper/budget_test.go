@@ -28,10 +28,9 @@ func TestSpentBudget(t *testing.T) {
 		decision     Decision
 		system, want bool
 	}{
-		{"a campaign waits", Decision{Action: Campaign}, false, false},
 		{"balancing waits", Decision{Action: Move, Reason: Balancing}, false, false},
 		{"and has not used up going home", Decision{Action: Move, Reason: GoingHome}, false, true},
-		{"a system range never waits", Decision{Action: Campaign}, true, true},
+		{"a system range never waits", Decision{Action: Move, Reason: Balancing}, true, true},
 		{"nor does an acquisition", Decision{Action: Acquire}, false, true},
 		{"nor a renewal", Decision{Action: Renew}, false, true},
 	} {

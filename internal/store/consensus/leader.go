@@ -45,8 +45,8 @@ func (g *Group) Installed(follower ranges.ReplicaID, index uint64) {
 	g.act(func(n *raft.Node) { n.Installed(follower, index) })
 }
 
-// AllMatch reports whether every follower has acknowledged a leader's whole log.
-func (g *Group) AllMatch() bool { return g.node.AllMatch() }
+// AllAnswered reports whether every follower that is not Skipped has acknowledged a leader's whole log.
+func (g *Group) AllAnswered() bool { return g.node.AllAnswered() }
 
 // Follower is what a leader knows of another replica's log.
 type Follower = raft.Progress

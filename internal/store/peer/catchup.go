@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
@@ -20,8 +21,8 @@ const (
 	// A follower that stays busy is still sent some entries in every busyPause, or it would never
 	// catch up on a cluster that is always busy.
 	busyPause = time.Second
-	// pingTime is how long a peer that is short of CPU may take to ping a node in all the ranges that it leads.
-	pingTime = 2 * time.Second
+	// PingTime is how long a peer that is short of CPU may take to ping a node in all the ranges that it leads.
+	PingTime = 2 * time.Second
 )
 
 // CatchUpWindow lets a peer that is behind set the pace at which it is caught up.
@@ -63,17 +64,16 @@ func (l *Link) TakesOldEntries(senders int, now clock.Mono) bool {
 		(l.Latest.Strain < health.Busy || l.Latest.Strain < health.Strained && now >= w.ResumesAt)
 }
 
-// AwaitsPings reports whether the node has just come back to most of its peers, and they say that it is behind.
+// AwaitsPings reports whether the node has just come back to a peer that has leases, and says that it is behind.
 // Its ranges then very likely have leaders, whose pings have yet to come. That stays so for as long as they keep coming.
-// It runs on each tick.
+// It must run on each tick.
 func (s *Set) AwaitsPings() bool {
-	owing := 0
-	for _, l := range s.Links {
-		if l.Latest.Flags&health.Behind != 0 && l.Latest.Work.Leases > 0 && s.loop.Now.Mono.Sub(l.returnedAt) < pingTime {
-			owing++
-		}
-	}
-	s.pings.awaited = 2*owing >= len(s.Links) && owing > 0 || s.pings.awaited && s.loop.Now.Mono.Sub(s.pings.lastAt) < health.Silence
+	now := s.loop.Now.Mono
+	s.pings.awaited = s.pings.awaited && now.Sub(s.pings.lastAt) < health.Silence || slices.ContainsFunc(s.Links, func(l *Link) bool {
+		// Its frames come a round trip before it counts as heard.
+		returning := now.Sub(l.returnedAt) < PingTime || l.Condition() == health.Silent && now.Sub(l.LatestAt) < health.Tick
+		return returning && l.Latest.Flags&health.Behind != 0 && l.Latest.Work.Leases > 0
+	})
 	return s.pings.awaited
 }
 

@@ -26,7 +26,7 @@ func TestAReturnedNodeAwaitsPingsWhileTheyKeepComing(t *testing.T) {
 	l := &Link{returnedAt: 1}
 	l.Latest.Flags, l.Latest.Work.Leases = health.Behind, 1
 	s := &Set{loop: new(loop.Loop), Links: Links{l}}
-	for range 3 * pingTime / health.Tick {
+	for range 3 * PingTime / health.Tick {
 		if s.loop.Now = s.loop.Now.Add(health.Tick); !s.AwaitsPings() {
 			t.Fatalf("it gave up after %v", s.loop.Now.Mono.Sub(l.returnedAt))
 		}

@@ -253,10 +253,10 @@ func (n *Node) Skipped(id ranges.ReplicaID) bool {
 	return m != nil && m.skipped
 }
 
-// AllMatch reports whether a leader streams to every follower, and each has acknowledged its whole log.
-func (n *Node) AllMatch() bool {
+// AllAnswered reports whether a leader streams to every follower, and each has acknowledged its whole log. It leaves out those that are Skipped.
+func (n *Node) AllAnswered() bool {
 	for i := range n.members {
-		if m := &n.members[i]; m.id != n.self && (m.mode != streaming || m.match < n.last.Index) {
+		if m := &n.members[i]; m.id != n.self && !m.skipped && (m.mode != streaming || m.match < n.last.Index) {
 			return false
 		}
 	}

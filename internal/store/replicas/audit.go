@@ -38,6 +38,9 @@ func (s *Set) auditSkipped() {
 		}
 	}
 	for r := range s.rows.With(rows.Stranded) {
+		if s.rows.Due(r.keeping.row) != clock.Never {
+			continue // It has news, and waits for a ping.
+		}
 		// A disk that stalls only adds a reason to wait.
 		d := keeper.Decide(r.keeping.facts(), s.schedule.nodes, now)
 		if d.Reason != keeper.DiskStalled && (d.Reason != keeper.NoMajority || !r.fetching.levelWithAllHeard()) {

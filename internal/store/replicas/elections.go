@@ -9,82 +9,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
-	"tallybrook.example/leasekeeper/internal/store/loop"
-	"tallybrook.example/leasekeeper/internal/store/peer"
 )
-
-const (
-	// electionsPerTurn keeps a turn to a few milliseconds when a region is lost, so
-	// that system ranges and heartbeats never wait long for the next.
-	electionsPerTurn = 128
-	// The allowance for a tick is halved while campaigns meet peer.StormLag, and rises by a
-	// quarter while the node has under half of that. It starts low, since all of a new
-	// cluster's nodes want theirs at once. At the least, four peers still share out
-	// 1,333 leases within 9 s.
-	minElections, firstElections, maxElections = 4, 32, 2048
-)
-
-// elections paces the campaigns of user ranges.
-type elections struct {
-	// left is the rest of this tick's allowance.
-	allowance, left int
-}
-
-// refill starts a tick. A node that is out of touch keeps to the first allowance: most
-// of its ranges have leaders and leases, which its logs do not show yet.
-func (e *elections) refill(lag time.Duration, outOfTouch bool) {
-	switch used := e.left < e.allowance; {
-	case outOfTouch:
-		e.allowance = min(e.allowance, firstElections)
-	case lag < peer.StormLag/2:
-		e.allowance += e.allowance / 4
-	case lag < peer.StormLag:
-		e.allowance++
-	case used:
-		e.allowance /= 2
-	}
-	e.allowance = min(max(e.allowance, minElections), maxElections)
-	e.left = e.allowance
-}
-
-// Below heavyLoad requests a second it is not requests that the CPU goes on.
-const heavyLoad = 1000
-
-// electionLag is the node's lag, unless there are requests left to refuse first.
-func (s *Set) electionLag() time.Duration {
-	if s.Peers.Self.Work.Rate >= heavyLoad && s.Loop.Admission.Starvation(s.Loop.Now.Mono) < health.Strained {
-		return 0
-	}
-	return s.Peers.Self.Lag.Latest
-}
-
-// outOfTouch reports whether most of the node's peers are silent, or find it behind.
-func (s *Set) outOfTouch() bool {
-	count := 0
-	for _, l := range s.Peers.Links {
-		if l.Condition() == health.Silent || l.Latest.Flags&health.Behind != 0 {
-			count++
-		}
-	}
-	return 2*count > len(s.Peers.Links)
-}
-
-// releaseCampaigns returns how many campaigns may start in this turn, and has the keeper look
-// at as many of those that wait.
-func (s *Set) releaseCampaigns() int {
-	room := min(s.elections.left, electionsPerTurn)
-	awaited := s.refused.release(awaitedCampaigns, room)
-	s.refused.release(otherCampaigns, room-awaited)
-	return room
-}
-
-// campaignsDue returns when to release more, if that is before the next tick.
-func (s *Set) campaignsDue() clock.Mono {
-	if len(s.refused[awaitedCampaigns])+len(s.refused[otherCampaigns]) > 0 && s.elections.left > 0 {
-		return s.Loop.Now.Mono.Add(loop.MinRound)
-	}
-	return clock.Never
-}
 
 // Election is one replica's part in choosing its range's leader.
 type Election struct {
@@ -138,9 +63,6 @@ func (r *Election) campaign(atOnce bool) {
 	// A voter with a more recent log either wins by itself, or says that it cannot. This is for one that tries in vain.
 	if r.campaigns > fruitlessCampaigns {
 		r.fetching.fetch()
-	}
-	if !r.State.Desc.System() {
-		s.elections.left = max(s.elections.left-1, 0) // One that stands again has not waited for the allowance.
 	}
 	s.Loop.Counters.Campaigns++
 }

@@ -8,7 +8,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/support"
 	"tallybrook.example/leasekeeper/internal/store/peer"
-	"tallybrook.example/leasekeeper/internal/store/rows"
 )
 
 // AnyRange implements peer.Replicas.
@@ -30,19 +29,6 @@ func (s *Set) Vetted() {
 	for _, e := range s.Index.Current {
 		// Most ranges have a leader, which pings us as soon as it hears a heartbeat.
 		e.Replica.election.HoldBack()
-	}
-}
-
-// PeersChanged implements peer.Replicas.
-func (s *Set) PeersChanged(changes []peer.Change) {
-	leaders, peers := []ranges.NodeID{s.Loop.Node, rows.NoLeader}, make([]ranges.NodeID, len(changes))
-	for i, c := range changes {
-		if peers[i] = c.Node; c.Turned {
-			leaders = append(leaders, c.Node)
-		}
-	}
-	for r := range prefetched(s.rows.Concerned(leaders, peers)) {
-		r.keeping.hear(changes)
 	}
 }
 
@@ -108,6 +94,7 @@ func (s *Set) Excepted(node ranges.NodeID, id ranges.ID, term uint64) {
 
 // StreakChanged implements peer.Replicas.
 func (s *Set) StreakChanged() {
+	s.schedule.streakAt = s.Loop.Now.Mono
 	for r := range s.rows.LedBy(s.Loop.Node) {
 		if r.Holding() {
 			r.keeping.remind()

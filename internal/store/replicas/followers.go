@@ -69,16 +69,25 @@ func (r *Followers) watchFor(index uint64, since clock.Mono) {
 	r.watch = q.taken + len(q.list)
 }
 
-// checkEarly follows an acknowledgement. If no follower lacks anything, the check is made now, while the
+// checkEarly follows an acknowledgement. If no other answer is to come, the check is made now, while the
 // replica is in the processor's cache.
 func (r *Followers) checkEarly() {
 	s := r.set
-	if r.watch == 0 || !r.Group.AllMatch() || slices.ContainsFunc(r.State.Desc.Replicas, func(member ranges.Replica) bool { return !r.proving.proved(member) }) {
+	if r.watch == 0 || !r.Group.AllAnswered() {
 		return
 	}
+	silent := make([]ranges.ReplicaID, 0, len(r.fewBehind))
+	for _, member := range r.State.Desc.Replicas {
+		switch skipped := r.Group.Skipped(member.ID); {
+		case skipped && s.Peers.ConditionOf(member.Node) == health.Silent:
+			silent = append(silent, member.ID) // Its return is an event.
+		case skipped, !r.proving.proved(member):
+			return
+		}
+	}
 	s.watched.list[r.watch-1-s.watched.taken].replica, r.watch = nil, 0
-	if len(r.Behind) > 0 || s.Loop.Now.Mono >= r.quorum.staleAt {
-		r.Behind = r.Behind[:0]
+	if !slices.Equal(r.Behind, silent) || s.Loop.Now.Mono >= r.quorum.staleAt {
+		r.Behind = append(r.Behind[:0], silent...)
 		r.chooseQuorum()
 	}
 }

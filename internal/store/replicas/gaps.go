@@ -101,7 +101,7 @@ func (s *Set) SumGaps() (sums [2]stats.Gaps) {
 	c.takeovers.Log(s.Loop.Logger, now)
 	left := GapsPerTick
 	for row, began := range s.rows.Gaps() {
-		if left > 0 && row > c.asked && s.rows.Stance(row) != rows.Stranded {
+		if left > 0 && row > c.asked && s.rows.Stance(row) != rows.Stranded && s.rows.Stance(row) != rows.Queued {
 			r := s.rows.Owner(row)
 			left, c.asked = left-1, row
 			if r.gap.watchGap(); r.gap.Began == 0 {

@@ -10,6 +10,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/store/rows"
 	"tallybrook.example/leasekeeper/internal/store/serve"
 )
 
@@ -31,6 +32,8 @@ type Entry struct {
 	Replica *Replica
 	// head is that of the range's start. With it a search seldom has to leave the index.
 	head head
+	// row is the replica's until that closes.
+	row rows.Row
 }
 
 // head is the space and the first bytes of a key, padded with zeros. Two heads that differ
@@ -76,6 +79,17 @@ func (es Entries) Find(space api.Space, key []byte, before bool) (Entry, bool) {
 	return es[i-1], es[i-1].Desc.Span.Contains(key)
 }
 
+// replicas yields those of the entries that keep accepts.
+func (es Entries) replicas(keep func(Entry) bool) iter.Seq[*Replica] {
+	return func(yield func(*Replica) bool) {
+		for _, e := range es {
+			if keep(e) && !yield(e.Replica) {
+				return
+			}
+		}
+	}
+}
+
 // overlapping returns a copy of the entries that share a key with desc.
 func (es Entries) overlapping(desc *ranges.Descriptor) Entries {
 	first, _ := es.Search(desc.Space, desc.Span.Start)
@@ -109,7 +123,7 @@ func (x *Index) edit(r *Replica) int {
 
 func (x *Index) add(r *Replica) {
 	i := x.edit(r)
-	x.Current = slices.Insert(x.Current, i, Entry{r.State.Desc, r, headOf(r.State.Desc.Space, r.State.Desc.Span.Start)})
+	x.Current = slices.Insert(x.Current, i, Entry{r.State.Desc, r, headOf(r.State.Desc.Space, r.State.Desc.Span.Start), r.keeping.row})
 }
 
 func (x *Index) update(r *Replica) {

@@ -8,6 +8,9 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/rows"
 )
 
+// cachedReplicas is about how many stay in a core's own cache.
+const cachedReplicas = 128
+
 // prefetchSteady fetches what it takes to append, acknowledge and apply an entry while the lease stays where it is.
 func (r *Replica) prefetchSteady(depth prefetch.Depth) {
 	r.Group.Prefetch(depth)

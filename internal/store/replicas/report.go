@@ -4,6 +4,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/store/rows"
 	"tallybrook.example/leasekeeper/internal/store/stats"
 )
 
@@ -14,7 +15,16 @@ const ReportsPerTurn = 1024
 // shows a voter as gone only once no loss of power can bring it back.
 func (s *Set) Reports(done func([]stats.Report)) {
 	all := s.Published()
-	s.reportOn(all, len(all), func(*ranges.Descriptor) bool { return true }, done)
+	s.reportOn(all, len(all), func(Entry) bool { return true }, done)
+}
+
+// Survey is Reports without the four replicas in five that only follow a healthy leader, and those that wait to campaign.
+func (s *Set) Survey(done func([]stats.Report)) {
+	all := s.Published()
+	s.reportOn(all, len(all), func(e Entry) bool {
+		stance := s.rows.Stance(e.row)
+		return stance != rows.Following && stance != rows.Queued
+	}, done)
 }
 
 // ReportPage is Reports for one page, so that listing them all page by page takes
@@ -23,19 +33,22 @@ func (s *Set) ReportPage(p stats.Page, done func([]stats.Report)) {
 	all := s.Published()
 	first, _ := all.Search(p.Space, p.From)
 	end, _ := all.Search(p.Space+1, nil)
-	s.reportOn(all[first:end], p.Limit, p.Keep, done)
+	s.reportOn(all[first:end], p.Limit, func(e Entry) bool { return p.Keep(e.Desc) }, done)
 }
 
 // reportOn gives done nil only if the store has stopped.
-func (s *Set) reportOn(left Entries, limit int, keep func(*ranges.Descriptor) bool, done func([]stats.Report)) {
-	reports := make([]stats.Report, 0, min(limit, len(left)))
+func (s *Set) reportOn(left Entries, limit int, keep func(Entry) bool, done func([]stats.Report)) {
+	var reports []stats.Report
 	var next func()
 	stopped := func() { done(nil) }
 	next = func() {
+		if reports == nil {
+			reports = make([]stats.Report, 0, min(limit, len(left), s.Count()-s.rows.Count(rows.Following)))
+		}
 		turn := left[:min(len(left), ReportsPerTurn)]
-		for _, e := range turn {
-			if len(reports) < limit && keep(e.Desc) && !e.Replica.Closed {
-				reports = append(reports, e.Replica.lastingReport())
+		for r := range prefetched(turn.replicas(keep)) {
+			if len(reports) < limit && !r.Closed {
+				reports = append(reports, r.lastingReport())
 			}
 		}
 		if left = left[len(turn):]; len(left) == 0 || len(reports) == limit {
@@ -68,7 +81,7 @@ func (r *Replica) Report() stats.Report {
 	report := stats.Report{
 		Desc: desc, Lease: r.State.Lease, Leader: r.Leader().Node, LeaderFor: s.Loop.Now.Mono.Sub(r.election.since),
 		Term: r.Group.Standing().Term, Applied: r.State.Applied.Index,
-		Serving: r.Serving(), Preferred: s.preferred(desc),
+		Serving: r.Serving(), Preferred: keeper.Preference(r.keeping.preferred(), r.Member(r.Self).Region) == 0,
 		Reason: r.keeping.reason, Load: r.keeping.load(), Size: r.State.Size, Unmeasured: r.State.Unmeasured, Damaged: r.Damaged(),
 		Unproved: !r.proving.proved(r.Member(r.Self)),
 		Lost:     r.State.Lost,

@@ -99,6 +99,17 @@ func (r *keeping) followExtension() {
 	}
 }
 
+// followChange follows an acquisition or a release. To a follower those only move the time at which it would campaign.
+func (r *keeping) followChange() {
+	if r.reason != keeper.Following || !r.bystander() {
+		r.Poke()
+		return
+	}
+	if r.gap.watchGap(); r.State.Lease.Released {
+		r.set.rows.Hasten(r.row, r.stance(), keeper.FollowsUntil(r.State.Desc, r.appliedUntil()))
+	}
+}
+
 // levelled lists the voters whose logs were found level with a replica's, when that had the given end and commit index.
 type levelled struct {
 	end, committed replica.Position

@@ -33,7 +33,10 @@ func (s *Set) prepareToReplace(leader *peer.Link) {
 	if s.Loop.Failover != nil && leader.Latest.Work.Load > 0 {
 		s.Loop.Failover()
 	}
-	for r := range prefetched(s.rows.LedBy(leader.Node, rows.NoLeader)) {
+	concerned := func(_ rows.Row, stance rows.Stance, led ranges.NodeID) bool {
+		return led == leader.Node || led == rows.NoLeader && stance == rows.Unsettled
+	}
+	for r := range prefetched(s.rows.Where(concerned)) {
 		if first := r.election.firstInLine; first != 0 && r.Member(first).Node == leader.Node {
 			r.Poke() // The next in line need not wait for a successor that has itself gone quiet.
 		}

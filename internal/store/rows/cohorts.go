@@ -85,11 +85,7 @@ func keyOf(desc *ranges.Descriptor, preferred []string) string {
 	return string(key)
 }
 
-// sharedWith reports, by ID, whether each cohort has a replica on any of the nodes.
-func (cs *cohorts) sharedWith(nodes []ranges.NodeID) []bool {
-	shared := make([]bool, len(cs.all))
-	for id, c := range cs.all {
-		shared[id] = c != nil && slices.ContainsFunc(c.Desc.Replicas, func(member ranges.Replica) bool { return slices.Contains(nodes, member.Node) })
-	}
-	return shared
+// HasAny reports whether the cohort has a replica on any of the nodes.
+func (c *Cohort) HasAny(nodes []ranges.NodeID) bool {
+	return slices.ContainsFunc(c.Desc.Replicas, func(member ranges.Replica) bool { return slices.Contains(nodes, member.Node) })
 }

@@ -28,8 +28,10 @@ const (
 	// Following is a follower of a healthy leader. Each extension of the lease puts its deadline off.
 	Following
 	// Stranded is a follower that hears no majority, and whose log is level with those of the
-	// voters that it does hear. It has no deadline.
+	// voters that it does hear. It has no deadline until a link changes.
 	Stranded
+	// Queued is a follower that waits for its turn to campaign, and will be reviewed then. No news concerns it.
+	Queued
 	// unused marks a row that Add may give out again.
 	unused
 )
@@ -112,6 +114,9 @@ func (t *Table[T]) Cohort(row Row) *Cohort { return t.cohorts.all[t.cohort[row]]
 // Stance returns the one that was last set. That of the zero Row is none of the named ones.
 func (t *Table[T]) Stance(row Row) Stance { return t.stance[row] }
 
+// Due returns the row's deadline.
+func (t *Table[T]) Due(row Row) clock.Mono { return t.due[row] }
+
 // Set replaces the row's stance and its deadline, which may be clock.Never.
 func (t *Table[T]) Set(row Row, stance Stance, due clock.Mono) {
 	if row != 0 {
@@ -189,31 +194,49 @@ func (t *Table[T]) Owner(row Row) T { return t.owner[row] }
 
 // LedBy yields the owners of the rows that are listed under any of the nodes.
 func (t *Table[T]) LedBy(nodes ...ranges.NodeID) iter.Seq[T] {
-	return t.where(func(row int) bool { return slices.Contains(nodes, t.leader[row]) })
-}
-
-// Concerned is LedBy, less the Holding rows whose cohorts have no replica on any of the peers.
-func (t *Table[T]) Concerned(leaders, peers []ranges.NodeID) iter.Seq[T] {
-	shared := t.cohorts.sharedWith(peers)
-	return t.where(func(row int) bool {
-		return slices.Contains(leaders, t.leader[row]) && (t.stance[row] != Holding || shared[t.cohort[row]])
-	})
+	return t.Where(func(_ Row, _ Stance, leader ranges.NodeID) bool { return slices.Contains(nodes, leader) })
 }
 
 // With yields the owners of the rows that have the stance.
 func (t *Table[T]) With(stance Stance) iter.Seq[T] {
-	return t.where(func(row int) bool { return t.stance[row] == stance })
+	return t.Where(func(_ Row, has Stance, _ ranges.NodeID) bool { return has == stance })
 }
 
-// where lets its caller set anything meanwhile, but not add or regroup a row.
-func (t *Table[T]) where(test func(row int) bool) iter.Seq[T] {
+// Count returns how many rows have the stance.
+func (t *Table[T]) Count(stance Stance) (n int) {
+	for range t.With(stance) {
+		n++
+	}
+	return n
+}
+
+// Where yields the owners of the rows that pass the test. The test and the caller may set anything meanwhile, but not add or regroup a row.
+func (t *Table[T]) Where(test func(row Row, stance Stance, leader ranges.NodeID) bool) iter.Seq[T] {
 	return func(yield func(T) bool) {
 		for row, stance := range t.stance {
-			if stance != unused && test(row) && !yield(t.owner[row]) {
+			if stance != unused && test(Row(row), stance, t.leader[row]) && !yield(t.owner[row]) {
 				return
 			}
 		}
 	}
+}
+
+// CohortSet is some of a table's cohorts. It is good until a row is added or regrouped.
+type CohortSet struct {
+	of  []cohortID
+	has []bool
+}
+
+// Has reports whether the row's cohort is among them.
+func (s CohortSet) Has(row Row) bool { return s.has[s.of[row]] }
+
+// Cohorts returns those that pass the test.
+func (t *Table[T]) Cohorts(test func(*Cohort) bool) CohortSet {
+	s := CohortSet{t.cohort, make([]bool, len(t.cohorts.all))}
+	for id, c := range t.cohorts.all {
+		s.has[id] = c != nil && test(c)
+	}
+	return s
 }
 
 // AnyCohort reports whether some cohort passes the test.

@@ -102,19 +102,14 @@ func TestWhichRangesShareACohort(t *testing.T) {
 	}
 }
 
-func TestAPeerConcernsOnlyTheHoldersThatShareARangeWithIt(t *testing.T) {
+func TestASetOfCohortsHasTheirRows(t *testing.T) {
 	table := NewTable[string](1)
-	add := func(name string, desc *ranges.Descriptor, leader ranges.NodeID, stance Stance) {
-		row := table.Add(name, desc, nil)
-		table.SetLeader(row, leader)
-		table.Set(row, stance, clock.Never)
-	}
-	add("shared", on(1, 2, 3), 1, Holding)
-	add("apart", on(1, 4, 5), 1, Holding)
-	add("unsettled", on(1, 4, 5), 1, Unsettled)
-	add("following another", on(1, 2, 3), 3, Following)
-	got := slices.Collect(table.Concerned([]ranges.NodeID{1, 2}, []ranges.NodeID{2}))
-	if want := []string{"shared", "unsettled"}; !slices.Equal(got, want) {
+	table.Add("shared", on(1, 2, 3), nil)
+	table.Add("apart", on(1, 4, 5), nil)
+	table.Remove(table.Add("removed", on(1, 2, 6), nil))
+	shared := table.Cohorts(func(c *Cohort) bool { return c.HasAny([]ranges.NodeID{2, 7}) })
+	got := slices.Collect(table.Where(func(row Row, _ Stance, _ ranges.NodeID) bool { return shared.Has(row) }))
+	if want := []string{"shared"}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
 }
