@@ -81,6 +81,8 @@ type loader struct {
 	// wanted is the latest key that had no route, if pending is set.
 	wanted  []byte
 	pending bool
+	// failing means that the last page did not come, so that requests had better go through a node.
+	failing bool
 
 	// The rest belongs to the goroutine that is running. Every key before cursor has a route.
 	cursor []byte
@@ -88,7 +90,7 @@ type loader struct {
 }
 
 // missed is called under the router's lock, so the loader never calls the router under its own.
-func (l *loader) missed(key []byte) {
+func (l *loader) missed(key []byte) (loading bool) {
 	l.mu.Lock()
 	if now := clock.Monotonic(); l.misses <= busyMisses && now.Sub(l.since) > busyWindow {
 		l.misses, l.since = 0, now
@@ -98,10 +100,12 @@ func (l *loader) missed(key []byte) {
 	if worthwhile {
 		l.wanted, l.pending = key, true
 	}
+	loading = worthwhile && !l.failing
 	l.mu.Unlock()
 	if worthwhile {
 		l.start()
 	}
+	return loading
 }
 
 func (l *loader) start() {
@@ -115,11 +119,14 @@ func (l *loader) start() {
 
 func (l *loader) run() {
 	for rest := firstRest; l.ctx.Err() == nil; {
-		key, more := l.next()
+		key, patience, more := l.next()
 		if !more {
 			return
 		}
-		page, err := l.client.loadPage(l.ctx, &api.LocateRequest{Key: key, Cached: true}, loadNextAfter)
+		page, err := l.client.loadPage(l.ctx, &api.LocateRequest{Key: key, Cached: true}, patience)
+		l.mu.Lock()
+		l.failing, l.pending = err != nil, l.pending && !covers(page, l.wanted)
+		l.mu.Unlock()
 		if err != nil {
 			select {
 			case <-time.After(rest):
@@ -129,14 +136,11 @@ func (l *loader) run() {
 			continue
 		}
 		rest, l.loaded = firstRest, l.loaded+len(page.Routes)
-		l.mu.Lock()
-		l.pending = l.pending && !covers(page, l.wanted)
-		l.mu.Unlock()
 	}
 }
 
-// next returns the key of the page to load. If there is none, the goroutine must end.
-func (l *loader) next() (key []byte, more bool) {
+// next returns the key of the page to load, and how long one node has to answer. If there is none, the goroutine must end.
+func (l *loader) next() (key []byte, patience time.Duration, more bool) {
 	if !l.lazy && l.loaded < busyRoutes {
 		if l.cursor, more = l.client.router.NextGap(l.cursor); !more {
 			l.loaded = busyRoutes
@@ -147,8 +151,11 @@ func (l *loader) next() (key []byte, more bool) {
 	more = more && (l.loaded < firstRoutes || l.misses > busyMisses)
 	if l.pending {
 		l.pending = false
-		return l.wanted, true
+		return l.wanted, askNextAfter, true
 	}
 	l.running = more
-	return l.cursor, more
+	if l.misses > busyMisses {
+		return l.cursor, askNextAfter, more // Requests may come to wait behind it.
+	}
+	return l.cursor, loadNextAfter, more
 }

@@ -248,3 +248,33 @@ func TestAQuietClientKeepsToOneNodeOfARegion(t *testing.T) {
 	}
 	want(t, "connected to the holder after many", w.reached(c.nodes[1].addr), true)
 }
+
+// Each node that such a client went through would open a stream to every holder.
+func TestABusyClientWaitsForItsRoutesAndSendsNothingThroughOtherNodes(t *testing.T) {
+	const ranges, relayedAtMost = 11_000, 64
+	c, key := manyRanges(t, ranges)
+	other := c.dialWith(client.Options{Lazy: true})
+	defer other.Close()
+	wantError(t, other.Preload(t.Context(), client.Span{}), nil)
+	kv := c.dialWith(client.Options{Lazy: true, Region: "west"})
+	defer kv.Close()
+	c.nodes[3].requests()
+	var wg sync.WaitGroup
+	for i := range 1000 {
+		wg.Add(1)
+		kv.Start(t.Context(), client.Batch{Then: []client.Op{client.Get(key(ranges - 1 - i))}}, func(_ client.Result, err error) {
+			defer wg.Done()
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	wg.Wait()
+	relayed := map[string]bool{}
+	for _, req := range c.nodes[3].requests() {
+		relayed[string(req.Batch.ThenOps[0].GetGet().Key)] = true
+	}
+	if len(relayed) > relayedAtMost {
+		t.Errorf("%d requests went through a node with no replica", len(relayed))
+	}
+}

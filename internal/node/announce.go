@@ -27,6 +27,8 @@ const (
 	gossipTimeout                  = time.Second
 	// maxGossip is how many of the --join addresses one round asks, and how many others.
 	maxGossip = 8
+	// Every node's list goes stale at once, and each visit costs a handshake. So only about gossipers nodes act on that at a time.
+	gossipers = 30
 )
 
 // misrecorded reports whether the node's record has another address, or says that it is gone.
@@ -80,11 +82,15 @@ func (m *member) gossip(ctx context.Context) {
 	began := time.Now()
 	for pause, running := minGossipPause, true; running; running = system.Pause(ctx, pause) {
 		unanswered := time.Since(began) >= announceEvery && !m.store.Monitor.Status().Vetted
-		if !unanswered && !m.misrecorded() && !m.tracker.Stale() && !lacksAddresses(m.tracker.View()) {
+		astray := unanswered || m.misrecorded() || lacksAddresses(m.tracker.View())
+		if !astray && !m.tracker.Stale() {
 			pause = announceEvery
 			continue
 		}
 		pause = min(pause*3/2, maxGossipPause)
+		if !astray && m.compareEditions() && rand.N(max(m.tracker.View().Size(), 1)) >= gossipers {
+			continue
+		}
 		addrs := someOf(others, maxGossip)
 		if lacksAddresses(m.tracker.View()) {
 			addrs = append(addrs, someOf(m.book.unlistedCallers(), maxGossip)...)

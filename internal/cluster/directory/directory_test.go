@@ -14,6 +14,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/routes"
 	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
 	"tallybrook.example/leasekeeper/internal/cluster/bootstrap/bootstraptest"
 	"tallybrook.example/leasekeeper/internal/cluster/directory"
@@ -52,6 +53,7 @@ func newCluster(t *testing.T) *cluster {
 	for _, planned := range c.Plan.Nodes() {
 		n := &node{cluster: c}
 		n.cfg = directory.Config{Node: planned.ID, Store: n, Members: membership.NewTracker(c.Plan.View(), c.Do), Do: c.Do, Ask: c.ask, Clock: clock.System{}}
+		n.cfg.Routes = mirror{table: routes.NewTable()}
 		n.Directory, c.nodes[planned.ID] = directory.New(n.cfg), n
 	}
 	return c

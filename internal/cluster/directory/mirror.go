@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/routes"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
@@ -51,6 +52,14 @@ func (d *Directory) cachedPage(req *api.LocateRequest) *api.LocateResponse {
 		}
 	}
 	return resp
+}
+
+// mirroredVoters returns the nodes that had a key's range when the mirror last learned of it, if it has.
+func (d *Directory) mirroredVoters(key []byte) routes.Voters {
+	if page, err := routes.Decode(d.cfg.Routes.Cached(key, keys.Next(key))); err == nil && len(page.Routes) > 0 {
+		return page.Routes[0].Voters
+	}
+	return nil
 }
 
 func (d *Directory) mirror(ctx context.Context) {

@@ -91,19 +91,21 @@ func (d *Directory) ask(ctx context.Context, node ranges.NodeID, at position) lo
 	return located{ranges.FromProto(resp.Ranges[0].GetRange()), ranges.NodeID(resp.Ranges[0].GetHolder())}
 }
 
-// likeliestFirst orders the other nodes: those that the cache points to, then the
+// likeliestFirst orders the other nodes: those that the mirror or the cache points to, then the
 // key's home region, which has two of the five replicas, then the rest.
 func (d *Directory) likeliestFirst(at position) []ranges.NodeID {
 	view, near := d.cfg.Members.View(), d.cache.around(at)
 	preferred := view.Rules.Table.Preferred(&ranges.Descriptor{Span: keys.GroupSpan(at.key)})
-	rank := map[ranges.NodeID]int{}
+	rank, mirrored := map[ranges.NodeID]int{}, d.mirroredVoters(at.key)
 	var nodes []ranges.NodeID
 	for _, node := range view.Nodes {
 		if node.ID == d.cfg.Node || node.Gone() {
 			continue
 		}
 		nodes = append(nodes, node.ID)
-		if slices.ContainsFunc(near, func(desc *ranges.Descriptor) bool { _, on := desc.On(node.ID); return on }) {
+		if mirrored.Has(node.ID) {
+			rank[node.ID] = -3
+		} else if slices.ContainsFunc(near, func(desc *ranges.Descriptor) bool { _, on := desc.On(node.ID); return on }) {
 			rank[node.ID] = -2
 		} else if len(preferred) > 0 && node.Region == preferred[0] {
 			rank[node.ID] = -1

@@ -22,7 +22,7 @@ type Pace struct {
 	Current func() bool
 }
 
-// Spacing returns how long a read that has succeeded may stand while peers have no news.
+// Spacing returns how long a read may stand while peers have no news.
 func (p Pace) Spacing() time.Duration {
 	if p.Nodes == nil {
 		return 0
@@ -31,23 +31,22 @@ func (p Pace) Spacing() time.Duration {
 }
 
 // Limit returns a read that does nothing while the last one stands. One goroutine may call it.
+// A failure stands too, whatever peers say, or a holder that is short of CPU would be asked by every node at once.
 func (p Pace) Limit(read func(context.Context) error) func(context.Context) error {
 	if p.Current == nil {
 		return read
 	}
 	var stands time.Time
+	var failure error
 	return func(ctx context.Context) error {
 		began := time.Now()
-		if p.Current() && began.Before(stands) {
-			return nil
+		if (p.Current() || failure != nil) && began.Before(stands) {
+			return failure
 		}
-		stands = time.Time{}
-		if err := read(ctx); err != nil {
-			return err
-		}
+		failure = read(ctx)
 		// Nodes that have all read for one piece of news must not go on reading together.
 		stands = began.Add(p.Spacing()/2 + rand.N(p.Spacing()+1))
 		p.Current()
-		return nil
+		return failure
 	}
 }

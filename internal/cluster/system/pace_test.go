@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -66,18 +65,24 @@ func TestNewsIsQuickAndReadsDoNotGrowWithTheCluster(t *testing.T) {
 	}
 }
 
-func TestAReadThatFailedDoesNotStand(t *testing.T) {
-	var outcomes []bool
-	read := Pace{Nodes: func() int { return 1e6 }, Current: func() bool { return true }}.Limit(func(context.Context) error {
-		if outcomes = append(outcomes, len(outcomes) > 0); len(outcomes) == 1 {
-			return errors.New("the range is down")
+func TestAReadThatFailedIsNeitherTakenForASuccessNorRepeatedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reads, current := 0, true
+		pace := Pace{Nodes: func() int { return 1000 }, Current: func() bool { return current }}
+		read := pace.Limit(func(context.Context) error {
+			if reads++; reads == 1 {
+				return errors.New("the range is down")
+			}
+			return nil
+		})
+		for _, current = range []bool{true, true, false} {
+			if err := read(t.Context()); err == nil || reads != 1 {
+				t.Fatalf("after %d reads, a call gave %v", reads, err)
+			}
 		}
-		return nil
+		time.Sleep(2 * pace.Spacing())
+		if err := read(t.Context()); err != nil || reads != 2 {
+			t.Errorf("after %d reads and a pause, a call gave %v", reads, err)
+		}
 	})
-	for range 3 {
-		_ = read(t.Context())
-	}
-	if !slices.Equal(outcomes, []bool{false, true}) {
-		t.Errorf("three calls made the reads %v", outcomes)
-	}
 }

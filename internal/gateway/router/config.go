@@ -31,9 +31,9 @@ type Config struct {
 	// Open starts a stream to a node, which ends when the context does. addr is
 	// the latest that Locate gave for the node, or empty if it gave none.
 	Open func(ctx context.Context, node ranges.NodeID, addr string) (Stream, error)
-	// Missed, if set, is told of a key whose request had to be sent with no route. It is
-	// called under the router's lock, and must not change the key.
-	Missed func(key []byte)
+	// Missed, if set, is told of a key whose request has no route, and reports whether that is being
+	// loaded. It is called under the router's lock, and must not change the key.
+	Missed func(key []byte) (loading bool)
 	// InTransit, if set, is told on each sweep of a node whose stream has a long queue, and how long
 	// that is. It is called under the router's lock, and must not block.
 	InTransit func(node ranges.NodeID, wait time.Duration)

@@ -12,10 +12,8 @@ import (
 
 // A gateway is a node through which a client sends a request without a route. Nodes keep every
 // route, so no request waits for the directory, and a quiet client needs few connections.
+// A busy client waits for its routes instead, or each node that it went through would connect to every holder.
 const (
-	// With gatewayLoad requests unanswered at its gateway, a client takes another. Busy
-	// clients that start together then spread over the region, whichever node they dialled.
-	gatewayLoad = 64
 	// A holder gets a connection of its own once it is wanted connectAfter times in demandWindow.
 	connectAfter = 4
 	demandWindow = 10 * time.Second
@@ -28,6 +26,8 @@ type gateways struct {
 	// region is the one that the client is in, or is nearest to.
 	region  string
 	current *destination
+	// busy is set once a request has waited for its route.
+	busy bool
 	// connected has the node of each region that was last connected to.
 	connected map[string]*destination
 }
@@ -68,8 +68,9 @@ func (r *Router) Enter(node ranges.NodeID) {
 
 // dispatchUnrouted makes a client's attempt without a route.
 func (r *Router) dispatchUnrouted(c *call, now clock.Mono) {
-	if r.cfg.Missed != nil {
-		r.cfg.Missed(c.shape.Key)
+	if r.cfg.Missed != nil && r.cfg.Missed(c.shape.Key) && !c.route().Known() {
+		r.gateways.busy, c.wake = true, now.Add(max(sweepEvery, c.restByAge(now)/2))
+		return
 	}
 	gateway := r.gateway(c, now)
 	if gateway == nil || gateway.suspect {
@@ -88,7 +89,7 @@ func (r *Router) gateway(c *call, now clock.Mono) *destination {
 	rank := func(dest *destination) [3]int {
 		return [3]int{penalty(!r.heard(dest, now)), slices.Index(c.tried, dest.node) + 1, penalty(dest.region != g.region)}
 	}
-	if dest := g.current; dest != nil && len(dest.pending) < gatewayLoad && c.mayTry(dest, now) && rank(dest) == [3]int{} {
+	if dest := g.current; dest != nil && c.mayTry(dest, now) && rank(dest) == [3]int{} {
 		return dest
 	}
 	var best *destination
@@ -115,7 +116,7 @@ type demand struct {
 // standIn returns a connected node of the holder's region for a client's first attempt to go
 // through, or nil if it should go to the holder itself.
 func (r *Router) standIn(c *call, holder *destination, now clock.Mono) *destination {
-	if holder.open || r.onNode() || c.first.call != nil {
+	if holder.open || r.onNode() || r.gateways.busy || c.first.call != nil {
 		return nil
 	}
 	d := &holder.demand
