@@ -103,11 +103,12 @@ func (d *Directory) likeliestFirst(at position) []ranges.NodeID {
 			continue
 		}
 		nodes = append(nodes, node.ID)
-		if mirrored.Has(node.ID) {
+		switch {
+		case mirrored.Has(node.ID):
 			rank[node.ID] = -3
-		} else if slices.ContainsFunc(near, func(desc *ranges.Descriptor) bool { _, on := desc.On(node.ID); return on }) {
+		case slices.ContainsFunc(near, func(desc *ranges.Descriptor) bool { _, on := desc.On(node.ID); return on }):
 			rank[node.ID] = -2
-		} else if len(preferred) > 0 && node.Region == preferred[0] {
+		case len(preferred) > 0 && node.Region == preferred[0]:
 			rank[node.ID] = -1
 		}
 	}
