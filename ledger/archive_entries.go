@@ -19,6 +19,8 @@ type part struct {
 	*copier
 	originals []*client.KeyValue
 	bytes     int
+	// inBlocks means that the copies are blocks on the pass's shelf.
+	inBlocks bool
 }
 
 // entries moves the entries from first to last. No post depends on where an entry is.
@@ -34,20 +36,25 @@ func (v move) entries(ctx context.Context) error {
 		return err
 	}
 	k := v.m.keys()
-	keyOf := k.moved(liveEntries, archiveEntries)
-	if v.asOf > 0 {
+	keyOf, inBlocks := k.moved(liveEntries, archiveEntries), v.typed()
+	if inBlocks {
+		keyOf = func(block *client.KeyValue) string { return string(block.Key) }
+	} else if v.asOf > 0 {
 		keyOf = v.stampedEntry
 	}
-	newPart := func() *part { return &part{copier: v.newCopier(ctx, keyOf, copyKeys{})} }
+	newPart := func() *part { return &part{copier: v.newCopier(ctx, keyOf, copyKeys{}), inBlocks: inBlocks} }
 
 	// deleted has the outcome of the part before next, once that is known.
 	next, deleted := newPart(), make(chan error, 1)
 	deleted <- nil
 	for page, err := range v.pages(ctx, k.entries(liveEntries, v.first, v.last)) {
+		if err == nil {
+			err = next.add(page)
+		}
 		if err != nil {
 			return cmp.Or(<-deleted, err, next.writes.Wait())
 		}
-		if next.add(page); len(deleted) == 0 && next.hasRoomForAPage() {
+		if len(deleted) == 0 && next.hasRoomForAPage() {
 			continue
 		}
 		if err := <-deleted; err != nil {
@@ -63,12 +70,19 @@ func (v move) entries(ctx context.Context) error {
 }
 
 // add starts copying page.
-func (p *part) add(page []*client.KeyValue) {
-	p.send(page)
+func (p *part) add(page []*client.KeyValue) (err error) {
+	copies := page
+	if p.inBlocks {
+		if copies, err = p.blocksOf(page); err != nil {
+			return err
+		}
+	}
+	p.send(copies)
 	p.originals = append(p.originals, page...)
 	for _, kv := range page {
 		p.bytes += len(kv.Value)
 	}
+	return nil
 }
 
 func (p *part) hasRoomForAPage() bool { return len(p.originals) <= partKeys/2 && p.bytes < partBytes }
@@ -82,8 +96,12 @@ func (p *part) deleteOriginals(ctx context.Context, revision int64) error {
 	if err := p.stillHave(ctx, p.copies); err != nil {
 		return err
 	}
-	span := client.Span{Start: string(p.originals[0].Key), End: string(p.originals[len(p.originals)-1].Key) + "\x00"}
-	_, err = p.purge(ctx, revision, client.DeleteRange(span), extend)
+	first, last := p.originals[0].Key, p.originals[len(p.originals)-1].Key
+	ops := []client.Op{client.DeleteRange(client.Span{Start: string(first), End: string(last) + "\x00"}), extend}
+	if p.inBlocks {
+		ops = append(ops, p.shelve(first, last)...)
+	}
+	_, err = p.purge(ctx, revision, ops...)
 	p.pace.free(len(p.originals), p.bytes)
 	return err
 }

@@ -48,37 +48,32 @@ func (v move) stampedID(live *client.KeyValue) string {
 // beforeStamp encodes the ID, which could otherwise end like a stamp.
 func (k keys) beforeStamp(id string) string { return k.id(stampedIDs, hex.EncodeToString([]byte(id))) }
 
-// lastIn returns the last key of span, or client.ErrNotFound. It uses Do, for the sake of a witness.
-func (l *Ledger) lastIn(ctx context.Context, span client.Span) (*client.KeyValue, error) {
+// scanWitnessed is a scanner that uses Do, for the sake of a witness. Its page ends with the first range that has any keys.
+func (l *Ledger) scanWitnessed(ctx context.Context, span client.Span, opts client.ScanOptions) (client.Page, error) {
 	for span.Start < span.End {
-		result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Scan(span, client.ScanOptions{Reverse: true, MaxKeys: 1})}})
+		result, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Scan(span, opts)}})
 		if err != nil {
-			return nil, err
+			return client.Page{}, err
 		}
-		if found := result.Ops[0].Kvs; len(found) > 0 {
-			return found[0], nil
+		switch found := result.Ops[0]; {
+		case len(found.Kvs) > 0 || len(found.Resume) == 0:
+			return client.Page{KeyValues: found.Kvs}, nil
+		case opts.Reverse:
+			span.End = string(found.Resume)
+		default:
+			span.Start = string(found.Resume)
 		}
-		span.End = string(result.Ops[0].Resume)
 	}
-	return nil, client.ErrNotFound
-}
-
-// scanLast is lastIn as a scanner, for reverse scans of one key.
-func (l *Ledger) scanLast(ctx context.Context, span client.Span, _ client.ScanOptions) (client.Page, error) {
-	kv, err := l.lastIn(ctx, span)
-	if errors.Is(err, client.ErrNotFound) {
-		return client.Page{}, nil
-	}
-	return client.Page{KeyValues: []*client.KeyValue{kv}}, err
+	return client.Page{}, nil
 }
 
 // latestCopy returns the copy of an ID's record with the highest stamp, or else the plain one.
 func (l *Ledger) latestCopy(ctx context.Context, m Merchant, id string, plain *client.KeyValue) (*client.KeyValue, error) {
-	kv, err := l.lastIn(ctx, client.Prefix(m.keys().beforeStamp(id)+stampMark))
-	if errors.Is(err, client.ErrNotFound) {
-		return plain, nil
+	page, err := l.scanWitnessed(ctx, client.Prefix(m.keys().beforeStamp(id)+stampMark), client.ScanOptions{Reverse: true, MaxKeys: 1})
+	if len(page.KeyValues) == 0 {
+		return plain, err
 	}
-	return kv, err
+	return page.KeyValues[0], nil
 }
 
 // confirmed returns the first answer for an ID in the history that has survived, or ErrNotFound.

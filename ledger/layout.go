@@ -26,8 +26,12 @@ const (
 	listedKey = "}/listed"
 	// movedKey has the fingerprint of the entries that have left. It is missing until one has.
 	movedKey = "}/moved"
-	// retiredKey has the index of the entries that have left the cluster. It is missing until one has.
-	retiredKey = "}/retired"
+	// leftKeys say where the entries that have left are. retiredKey has the index of those that have left the cluster.
+	// shelvedKey has the number of the first that was archived in a block, and each of the shelves that of its last.
+	leftKeys   = "}/left/"
+	retiredKey = leftKeys + "retired"
+	shelvedKey = leftKeys + "shelved"
+	shelves    = leftKeys + "shelf/" // + the checkpoint
 	// sweepKey exists while a client archives in the background.
 	sweepKey = "}/sweep"
 	// checkingKey is as checkedKey, and is raised when a check begins.
@@ -43,6 +47,7 @@ const (
 	// keeps them next to the live keys and in the merchant's region.
 	archiveEntries = "~e/"
 	archiveIDs     = account.ArchivedIDs
+	archiveBlocks  = archiveEntries + "blocks/" // + the checkpoint, the last entry and the first
 	// spareIndexes has a copy of retiredKey, in case a recovery takes the group back to before the archive lost its entries.
 	spareIndexes = archiveEntries + "retired/" // + the checkpoint, and the last entry
 	// stampedIDs has a second copy of each record that is archived after a recovery.

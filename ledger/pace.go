@@ -105,7 +105,9 @@ func (v move) pages(ctx context.Context, span client.Span) iter.Seq2[[]*client.K
 		for rest := &span; rest != nil; {
 			began := time.Now()
 			page, err := v.kv.Scan(ctx, *rest, client.ScanOptions{MaxKeys: partKeys / 2, MaxBytes: v.pace.pageBytes(took)})
-			took, rest = time.Since(began), page.Rest
+			if took, rest = time.Since(began), page.Rest; err == nil {
+				err = v.insist(ctx, sourceOf(page)) // A shelf has the entries of only one history.
+			}
 			if err != nil {
 				yield(nil, err)
 				return

@@ -55,7 +55,7 @@ func (l *Ledger) kindOfFirst(ctx context.Context, m Merchant, id string, record 
 	if record.refusal != "" {
 		return readNote(ctx, l, m, kindNoteID(id), kindPost, kindLeg)
 	}
-	if x, err := m.readIndex(ctx, l.scanLast); err != nil {
+	if x, err := m.readIndex(ctx, l.scanWitnessed); err != nil {
 		return "", err
 	} else if record.seq <= x.Last() && !x.Mimics {
 		return kindLeg, nil // A repeat must not need the bucket.

@@ -80,7 +80,7 @@ func (s Server) Pack(ctx context.Context, m Merchant, before time.Time, store fu
 	}
 	if p.created = h.created; len(found[0].Kvs) > 0 {
 		p.indexed = found[0].Kvs[0].ModRevision
-		if err := p.in.clearArchive(ctx, &p.index); err != nil { // An earlier Commit may have stopped halfway.
+		if err := p.in.clearArchive(ctx); err != nil { // An earlier Commit may have stopped halfway.
 			return nil, err
 		}
 	}
@@ -201,18 +201,34 @@ func (p *Parcel) Commit(ctx context.Context) (bool, error) {
 	if err != nil || !result.Succeeded || !result.Ops[1].Batch.Succeeded {
 		return false, err
 	}
-	return true, p.in.clearArchive(ctx, &p.index)
+	return true, p.in.clearArchive(ctx)
 }
 
-// clearArchive deletes the archive's copies of the entries in x, which the group has taken as its index.
+// clearArchive deletes the archive's copies of the entries that the group has as retired.
 //
-// A recovery can take the group back without the archive, so the archive first gets a spare of x. The group is
+// A recovery can take the group back without the archive, so the archive first gets a spare of the index. The group is
 // then asked whether it has been rebuilt. If that happens later, the check which follows finds the spare.
-func (in *history) clearArchive(ctx context.Context, x *retired.Index) error {
+func (in *history) clearArchive(ctx context.Context) error {
 	l, k := in.l, in.m.keys()
-	copies := k.entries(archiveEntries, 1, x.Last())
-	if page, err := l.kv.Scan(ctx, copies, client.ScanOptions{Reverse: true, MaxKeys: 1, KeysOnly: true}); err != nil || len(page.KeyValues) == 0 {
+	w, err := in.m.readWhereabouts(ctx, in.scanGroup)
+	if err != nil {
 		return err
+	}
+	x := w.retired
+	places := []client.Span{k.entries(archiveEntries, 1, x.Last())}
+	for _, s := range w.shelves {
+		places = append(places, k.blocksEnding(s.asOf, 1, x.Last()))
+	}
+	var copies []client.Span
+	for _, span := range places {
+		if page, err := l.kv.Scan(ctx, span, client.ScanOptions{Reverse: true, MaxKeys: 1, KeysOnly: true}); err != nil {
+			return err
+		} else if len(page.KeyValues) > 0 {
+			copies = append(copies, span)
+		}
+	}
+	if len(copies) == 0 {
+		return nil
 	}
 	asOf, err := l.checkedSince(ctx, in.m, client.Result{})
 	if err != nil {
@@ -229,9 +245,10 @@ func (in *history) clearArchive(ctx context.Context, x *retired.Index) error {
 	if err := in.lasts(ctx); err != nil {
 		return err
 	}
-	if _, err := l.kv.DeleteRange(ctx, client.Span{Start: spares, End: spare}); err != nil {
-		return err
+	for _, span := range append(copies, client.Span{Start: spares, End: spare}) {
+		if _, err := l.kv.DeleteRange(ctx, span); err != nil {
+			return err
+		}
 	}
-	_, err = l.kv.DeleteRange(ctx, copies)
-	return err
+	return nil
 }

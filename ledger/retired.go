@@ -23,30 +23,6 @@ type Cold interface {
 	Call(ctx context.Context, call *api.RetentionCall) (*api.Retention, error)
 }
 
-// run is the entries from first to last, in the order in which they are wanted.
-type run struct {
-	first, last int64
-	reverse     bool
-}
-
-// start returns the number of the entry that is wanted first.
-func (r run) start() int64 {
-	if r.reverse {
-		return r.last
-	}
-	return r.first
-}
-
-// cut leaves up to limit entries.
-func (r run) cut(limit int) run {
-	if r.reverse {
-		r.first = max(r.first, r.last-int64(limit)+1)
-	} else {
-		r.last = min(r.last, r.first+int64(limit)-1)
-	}
-	return r
-}
-
 // parseIndex takes what a read of an index's key has found.
 func (m Merchant) parseIndex(found []*client.KeyValue) (retired.Index, error) {
 	if len(found) == 0 {
@@ -60,43 +36,8 @@ func (m Merchant) parseIndex(found []*client.KeyValue) (retired.Index, error) {
 }
 
 func (m Merchant) readIndex(ctx context.Context, group scanner) (retired.Index, error) {
-	key := m.keys().of(retiredKey)
-	page, err := group(ctx, client.Span{Start: key, End: key + "\x00"}, client.ScanOptions{})
-	if err != nil {
-		return retired.Index{}, err
-	}
-	return m.parseIndex(page.KeyValues)
-}
-
-// older reads up to limit of a run of entries that are not in the group, as a scan of the archive would if none had been retired.
-//
-// The group's index comes first, since what the archive has under a retired number may be a late copy from a lost
-// history. It comes last too, since it is written before the archive's entries are deleted.
-func (l *Ledger) older(ctx context.Context, m Merchant, group, archive scanner, r run, limit int) (client.Page, error) {
-	x, err := m.readIndex(ctx, group)
-	if err == nil && x.Last() < r.start() {
-		var page client.Page
-		page, err = archive(ctx, m.keys().entries(archiveEntries, max(r.first, x.Last()+1), r.last), client.ScanOptions{Reverse: r.reverse, MaxKeys: limit})
-		if err != nil || len(page.KeyValues) > 0 && string(unstamped(page.KeyValues[0].Key)) == m.keys().entry(archiveEntries, r.start()) {
-			return page, err
-		}
-		if x, err = m.indexWith(ctx, group, archive, r.start()); err == nil && x.Last() < r.start() {
-			return page, nil
-		}
-	}
-	if err != nil {
-		return client.Page{}, err
-	}
-	r.last = min(r.last, x.Last())
-	values, err := l.readRetired(ctx, m, group, x, r.cut(limit))
-	page, seq := client.Page{KeyValues: make([]*client.KeyValue, len(values))}, r.start()
-	for i, value := range values {
-		page.KeyValues[i] = &client.KeyValue{Key: []byte(m.keys().entry(archiveEntries, seq)), Value: value}
-		if seq++; r.reverse {
-			seq -= 2
-		}
-	}
-	return page, err
+	w, err := m.readWhereabouts(ctx, group)
+	return w.retired, err
 }
 
 // indexWith returns an index that has the given entry, if there is one. Of the spares, that of the latest check is of the history that has survived.

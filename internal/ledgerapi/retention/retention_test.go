@@ -81,7 +81,7 @@ func TestALargeAccountLeavesInOnePassAndReadsBothWays(t *testing.T) {
 			must(w.books.Archive(t.Context(), shop, int64(size[0]/2)))(t)
 			list := must(w.books.List(t.Context(), shop, ledger.MaxList))(t)
 			w.retireAll()
-			if left := w.storedBytes("}/e/", "~e/", "}/retired"); left > size[1]+8000 {
+			if left := w.storedBytes("}/e/", "~e/", "}/left/retired"); left > size[1]+8000 {
 				t.Errorf("%d bytes are left", left)
 			}
 			w.wantStatement(shop, want)
@@ -141,7 +141,7 @@ func TestNothingLeavesThroughABucketThatMisbehaves(t *testing.T) {
 		w.advance(2 * time.Hour)
 		w.nodes[0].fault.Store(&fault)
 		w.nodes[0].Pass(t.Context())
-		if status := must(w.books.Retention(t.Context()))(t).Nodes[0]; w.storedBytes("}/retired") > 0 || status.Obstacle == "" || !status.Passed.IsZero() {
+		if status := must(w.books.Retention(t.Context()))(t).Nodes[0]; w.storedBytes("}/left/retired") > 0 || status.Obstacle == "" || !status.Passed.IsZero() {
 			t.Errorf("with %+v, the status is %+v", fault, status)
 		}
 		w.nodes[0].fault.Store(new(bucketFault))
@@ -184,7 +184,7 @@ func TestTheLongestPrefixHoldsAndNothingLeavesWithoutOne(t *testing.T) {
 		w.pass()
 		var got []int
 		for _, m := range accounts {
-			got = append(got, min(1, w.storedBytes(m.String()+"/retired")))
+			got = append(got, min(1, w.storedBytes(m.String()+"/left/retired")))
 		}
 		if fmt.Sprint(got) != step.want {
 			t.Errorf("on %v, these have retired entries: %v, want %s", w.now(), got, step.want)

@@ -122,7 +122,7 @@ func TestAYearHasTheSameAnswersAndLevelDiskUse(t *testing.T) {
 		if today%73 == 0 {
 			y.compare()
 			y.world.pass()
-			sizes = append(sizes, y.world.storedBytes("}/e/", "~e/", "}/retired"))
+			sizes = append(sizes, y.world.storedBytes("}/e/", "~e/", "}/left/retired"))
 		}
 		y.world.advance(day)
 		y.twin.advance(day)
