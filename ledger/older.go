@@ -85,7 +85,9 @@ func (l *Ledger) older(ctx context.Context, m Merchant, group, archive scanner, 
 	}
 	x := w.retired
 	if r = r.cut(limit); x.Last() < r.start() {
-		page, err := m.readArchive(ctx, archive, w, r.within(x.Last()+1, maxSeq), limit)
+		var on *shelf
+		r, on = w.stretch(r.within(x.Last()+1, maxSeq))
+		page, err := m.readArchive(ctx, archive, on, r, limit)
 		if err != nil || len(page.KeyValues) > 0 && string(unstamped(page.KeyValues[0].Key)) == m.keys().entry(archiveEntries, r.start()) {
 			return page, err
 		}
@@ -97,25 +99,29 @@ func (l *Ledger) older(ctx context.Context, m Merchant, group, archive scanner, 
 	return m.pageOf(r, values), err
 }
 
-// readArchive looks on the shelf that has r's start, or among the single entries. It takes no single entry
-// that is on a shelf, since that may be a copy from a lost history.
-func (m Merchant) readArchive(ctx context.Context, archive scanner, w whereabouts, r run, limit int) (client.Page, error) {
+// stretch narrows r to the entries that left the group as its start did: singly, or to the shelf that it returns.
+// Beyond those, the same place may have the entries of a lost history, and so may a spare index that has the start.
+func (w whereabouts) stretch(r run) (run, *shelf) {
 	if r.start() < w.shelvedFrom {
-		r = r.within(1, w.shelvedFrom-1)
-	} else {
-		first := w.shelvedFrom
-		for _, s := range w.shelves {
-			if r.start() > s.last {
-				first = max(first, s.last+1)
-				continue
-			}
-			if values, err := m.readShelf(ctx, archive, s.asOf, r.within(first, s.last)); err != nil || len(values) > 0 {
-				return m.pageOf(r, values), err
-			}
-			r = r.cut(1) // A program that had yet to hear of the upgrade has archived it.
-			break
+		return r.within(1, w.shelvedFrom-1), nil
+	}
+	first := w.shelvedFrom
+	for _, s := range w.shelves {
+		if r.start() <= s.last {
+			return r.within(first, s.last), &s
 		}
-		r = r.within(first, maxSeq)
+		first = max(first, s.last+1)
+	}
+	return r.within(first, maxSeq), nil
+}
+
+// readArchive takes one stretch.
+func (m Merchant) readArchive(ctx context.Context, archive scanner, on *shelf, r run, limit int) (client.Page, error) {
+	if on != nil {
+		if values, err := m.readShelf(ctx, archive, on.asOf, r); err != nil || len(values) > 0 {
+			return m.pageOf(r, values), err
+		}
+		r = r.cut(1) // A program that had yet to hear of the upgrade may have archived it singly, but not the next.
 	}
 	return archive(ctx, m.keys().entries(archiveEntries, r.first, r.last), client.ScanOptions{Reverse: r.reverse, MaxKeys: limit})
 }

@@ -206,8 +206,8 @@ func (p *Parcel) Commit(ctx context.Context) (bool, error) {
 
 // clearArchive deletes the archive's copies of the entries that the group has as retired.
 //
-// A recovery can take the group back without the archive, so the archive first gets a spare of the index. The group is
-// then asked whether it has been rebuilt. If that happens later, the check which follows finds the spare.
+// A recovery can take the group back without the archive, so the archive first gets a spare of the index.
+// However late the deletes arrive, a reader that misses an entry then finds it through the spare.
 func (in *history) clearArchive(ctx context.Context) error {
 	l, k := in.l, in.m.keys()
 	w, err := in.m.readWhereabouts(ctx, in.scanGroup)
@@ -240,9 +240,6 @@ func (in *history) clearArchive(ctx context.Context) error {
 		return err
 	}
 	if _, err := l.kv.Do(ctx, client.Batch{Then: []client.Op{client.Put(spare, x.Encode())}}); err != nil {
-		return err
-	}
-	if err := in.lasts(ctx); err != nil {
 		return err
 	}
 	for _, span := range append(copies, client.Span{Start: spares, End: spare}) {

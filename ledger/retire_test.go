@@ -121,7 +121,11 @@ func (a *ageing) wantEntries() {
 // Archivers and retirers stop at any write, which may then arrive long after, and the group goes back to any moment.
 func TestNoRecoveryOfTheGroupLosesAnEntryThatHasLeftIt(t *testing.T) {
 	t.Parallel()
+	seeds := []uint64{278, 450, 486, 518} // These read a spare index past its part in the history that survived.
 	for seed := range uint64(60) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			a, dice := &ageing{twoRanges: newTwoRanges(t)}, rand.New(rand.NewPCG(seed, 0))
