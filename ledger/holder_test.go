@@ -170,8 +170,7 @@ var latest, printedDay = regexp.MustCompile(`^((?:v2|-?\d+) -?\d+ )\d+`), regexp
 // dump returns all the keys and values of m, without its count of bytes written if it has had a hold.
 // There the general batch counts a post twice if it has to look for expired holds.
 func (w *twin) dump(t *testing.T, m Merchant) (lines []string) {
-	for kv, err := range w.kv.All(t.Context(), client.Prefix(string(m.keys())), client.ScanOptions{}) {
-		check(t, err)
+	for _, kv := range w.singly(t, m) {
 		if strings.HasSuffix(string(kv.Key), fundsKey) {
 			kv.Value = kv.Value[:bytes.LastIndexByte(kv.Value, ' ')]
 		}
@@ -189,6 +188,21 @@ func (w *twin) dump(t *testing.T, m Merchant) (lines []string) {
 		lines = append(lines, fmt.Sprintf("%q=%q", kv.Key, kv.Value))
 	}
 	return lines
+}
+
+// singly returns m's keys as they would be if its entries had been archived singly.
+func (w *twin) singly(t *testing.T, m Merchant) (kvs []*client.KeyValue) {
+	for kv, err := range w.kv.All(t.Context(), client.Prefix(string(m.keys())), client.ScanOptions{}) {
+		check(t, err)
+		if name := m.keys().nameIn("", kv.Key); strings.HasPrefix(name, archiveBlocks) {
+			first, values, err := m.parseBlock(kv)
+			check(t, err)
+			kvs = append(kvs, m.pageOf(run{first: first}, values).KeyValues...)
+		} else if !strings.HasPrefix(name, leftKeys) {
+			kvs = append(kvs, kv)
+		}
+	}
+	return kvs
 }
 
 // show prints an answer, with all that a caller can test its error for.

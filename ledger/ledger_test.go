@@ -94,7 +94,8 @@ func wantLiveKeys(t *testing.T, kv *client.Client, count int) {
 	page, err := kv.Scan(t.Context(), client.Prefix(shop.String()), client.ScanOptions{})
 	page.KeyValues = slices.DeleteFunc(page.KeyValues, func(kv *client.KeyValue) bool {
 		name := shop.keys().nameIn("", kv.Key)
-		return slices.Contains([]string{refusedKey, listedKey, movedKey, todayKey}, name) || strings.HasPrefix(name, dayMarks) || strings.HasPrefix(name, account.DaySums)
+		return slices.Contains([]string{refusedKey, listedKey, movedKey, todayKey}, name) || strings.HasPrefix(name, dayMarks) || strings.HasPrefix(name, account.DaySums) ||
+			strings.HasPrefix(name, leftKeys)
 	})
 	if want := 2 + 2*count; err != nil || len(page.KeyValues) != want {
 		t.Errorf("%d keys are left in the group, want %d: %v", len(page.KeyValues), want, err)
