@@ -147,7 +147,7 @@ func refusesToo(err error, first, p Posting) bool {
 // repeatOrRefuse sends p only if its ID has an answer. So p cannot apply out of order, even if the rule has just been lifted.
 func (l *Ledger) repeatOrRefuse(ctx context.Context, p MerchantPosting, refusal error) (out Outcome[Receipt]) {
 	switch _, out.Err = l.Lookup(ctx, p.Merchant, p.ID); {
-	case out.Err == nil || errors.Is(out.Err, ErrDeclined):
+	case out.Err == nil || errors.Is(out.Err, ErrDeclined) || errors.Is(out.Err, ErrColdUnavailable):
 		out.Value, out.Err = l.Post(ctx, p.Merchant, p.Posting)
 	case errors.Is(out.Err, ErrNotFound):
 		out.Err = refusal

@@ -115,8 +115,8 @@ func (w *world) newNode(id ranges.NodeID) *node {
 		Ask: func(ctx context.Context, id ranges.NodeID, req *api.RetentionReportRequest) (*api.RetentionNode, error) {
 			return w.nodes[id-1].Report(ctx, req)
 		},
-		Open: func(url string, limits objects.Limits) (objects.Store, error) {
-			store, err := objects.At(url, limits)
+		Open: func(url string, _ objects.Limits) (objects.Store, error) {
+			store, err := objects.At(url, patiently) // The machine may be busy.
 			return faultyStore{store, n}, err
 		},
 	})

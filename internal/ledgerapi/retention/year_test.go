@@ -19,6 +19,8 @@ type year struct {
 	accounts    []ledger.Merchant
 	// calls has every call that has moved money, for repeating.
 	calls []func(*ledger.Ledger) (any, error)
+	// refs has the references of the transfers that have not been reversed, oldest first.
+	refs []string
 }
 
 // both fails unless call gets the same answer in each world.
@@ -39,6 +41,7 @@ func (y *year) trade() {
 		from := y.random.IntN(2) * y.random.IntN(len(y.accounts))
 		m, other, amount := y.accounts[from], y.accounts[(from+1+y.random.IntN(len(y.accounts)-1))%len(y.accounts)], y.random.Int64N(1000)+1
 		p := ledger.Posting{ID: id, Amount: amount, Data: data}
+		t := ledger.Transfer{ID: id, Data: data, Legs: []ledger.Leg{{Merchant: m, Amount: -amount}, {Merchant: other, Amount: amount}}}
 		call := func(l *ledger.Ledger) (any, error) { return l.Post(y.t.Context(), m, p) }
 		switch y.random.IntN(8) {
 		case 0:
@@ -47,9 +50,14 @@ func (y *year) trade() {
 			p.Time = time.Date(2020, 1, 1, 0, 0, 0, 0, time.UTC)
 		case 2:
 			p.Effective = ledger.DateOf(y.world.now()) - ledger.Date(y.random.IntN(200))
-		case 3, 4:
-			t := ledger.Transfer{ID: id, Data: data, Legs: []ledger.Leg{{Merchant: m, Amount: -amount}, {Merchant: other, Amount: amount}}}
+		case 3:
+			t.Refs, y.refs = []string{id}, append(y.refs, id)
 			call = func(l *ledger.Ledger) (any, error) { return l.Transfer(y.t.Context(), t) }
+		case 4:
+			y.both("a hold", func(l *ledger.Ledger) (any, error) {
+				return l.Hold(y.t.Context(), m, ledger.Hold{ID: id, Amount: amount, For: time.Hour})
+			})
+			call = func(l *ledger.Ledger) (any, error) { return l.Capture(y.t.Context(), m, id, t) }
 		}
 		y.calls = append(y.calls, call)
 		y.both(id, call)
@@ -85,6 +93,12 @@ func (y *year) retire() {
 
 func (y *year) compare() {
 	ctx, today := y.t.Context(), ledger.DateOf(y.world.now())
+	find := func(l *ledger.Ledger) (ledger.Payment, error) { return l.GetTransferByRef(ctx, y.refs[0]) }
+	y.both("a reversal", func(l *ledger.Ledger) (any, error) {
+		return l.ReversePayment(ctx, must(find(l))(y.t), ledger.Transfer{ID: "refund of " + y.refs[0]})
+	})
+	y.both("finding a payment", func(l *ledger.Ledger) (any, error) { return find(l) })
+	y.refs = y.refs[1:]
 	for _, m := range y.accounts {
 		from, limit := today-ledger.Date(y.random.IntN(365)), 1+y.random.IntN(ledger.MaxList)
 		lines := must(statementOf(ctx, y.twin.books, m))(y.t)
