@@ -31,7 +31,7 @@ func TestRetiredEntriesOutlastAKillASplitAndARestore(t *testing.T) {
 		}
 		posts = append(posts, ledger.MerchantPosting{Merchant: m, Posting: ledger.Posting{ID: fmt.Sprint(n), Amount: int64(n), Data: []byte(rand.Text())}})
 	}
-	for _, outcome := range books.PostEach(c.ctx, posts) {
+	for _, outcome := range must(books.PostEach(c.ctx, posts))(t) {
 		check(t, outcome.Err)
 	}
 	must(books.Archive(c.ctx, large, 500))(t)
@@ -71,7 +71,7 @@ func TestRetiredEntriesOutlastAKillASplitAndARestore(t *testing.T) {
 		t.Errorf("with no objects, a statement gets %v", err)
 	}
 	check(t, os.Rename(cold+".away", cold))
-	for _, outcome := range c.ledger(t).PostEach(c.ctx, posts[:200]) {
+	for _, outcome := range must(c.ledger(t).PostEach(c.ctx, posts[:200]))(t) {
 		if outcome.Err != nil || !outcome.Value.Repeat {
 			t.Fatalf("a repeat gets %+v", outcome)
 		}
