@@ -40,6 +40,8 @@ type move struct {
 	asOf checkpoint
 	// checking is the latest check that had begun before the pass copied anything.
 	checking int64
+	// shelf is the name of the shelf for its blocks.
+	shelf string
 }
 
 // Archive moves all but the newest keep of m's entries, with their IDs and its
@@ -117,7 +119,7 @@ func (l *Ledger) archiveOnce(ctx context.Context, m Merchant, keep int64, pace *
 		}
 		spared = 0
 	}
-	v := move{Ledger: l, m: m, first: oldest, last: last, pace: pace, asOf: asOf, checking: checking}
+	v := move{Ledger: l, m: m, first: oldest, last: last, pace: pace, asOf: asOf, checking: checking, shelf: shelfName(asOf, h.created)}
 	if err := v.all(ctx, spared); err != nil {
 		return 0, err
 	}

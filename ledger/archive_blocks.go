@@ -23,8 +23,13 @@ const (
 
 // shelf has the entries up to last that no earlier shelf has, apart from any that were archived singly.
 type shelf struct {
-	asOf checkpoint
+	name string
 	last int64
+}
+
+// shelfName sorts by the check. It also has the revision at which the head was created, in case an erased account has left blocks behind.
+func shelfName(asOf checkpoint, created int64) string {
+	return fmt.Sprintf("%0*d.%d", stampDigits, asOf, created)
 }
 
 // shelve returns the operations that record a run of entries as being on the pass's shelf. It takes keys that blocksOf has seen.
@@ -33,14 +38,14 @@ func (v move) shelve(firstKey, lastKey []byte) []client.Op {
 	first, _ := account.ParseNumber(firstKey[len(firstKey)-seqDigits:])
 	last, _ := account.ParseNumber(lastKey[len(lastKey)-seqDigits:])
 	return []client.Op{
-		client.Field{Key: fmt.Sprintf("%s%0*d", k.of(shelves), stampDigits, v.asOf)}.Raise(last),
+		client.Field{Key: k.of(shelves) + v.shelf}.Raise(last),
 		client.Nested(client.Batch{If: []client.Condition{client.Missing(k.of(shelvedKey))}, Then: []client.Op{client.Add(k.of(shelvedKey), first)}}),
 	}
 }
 
 // blocksEnding returns the span of a shelf's blocks whose last entry is from one number to another.
-func (k keys) blocksEnding(asOf checkpoint, from, to int64) client.Span {
-	return k.entries(fmt.Sprintf("%s%0*d/", archiveBlocks, stampDigits, asOf), from, to)
+func (k keys) blocksEnding(shelf string, from, to int64) client.Span {
+	return k.entries(archiveBlocks+shelf+"/", from, to)
 }
 
 // blocksOf packs a page of the group's entries. A block of one entry is just its value, which may be as large as any.
@@ -64,7 +69,7 @@ func (v move) blocksOf(page []*client.KeyValue) (blocks []*client.KeyValue, _ er
 			}
 		}
 		last := first + int64(n) - 1
-		key := account.AppendPadded([]byte(k.blocksEnding(v.asOf, last, last).Start+"/"), first, seqDigits)
+		key := account.AppendPadded([]byte(k.blocksEnding(v.shelf, last, last).Start+"/"), first, seqDigits)
 		blocks, page = append(blocks, &client.KeyValue{Key: key, Value: value}), page[n:]
 	}
 	return blocks, nil
@@ -87,7 +92,7 @@ func (m Merchant) parseBlock(kv *client.KeyValue) (first int64, values [][]byte,
 // readShelf returns the stored values of a first part of r, or none if no block has its start.
 //
 // Archivers that run at once cut their blocks at different entries, so blocks can overlap.
-func (m Merchant) readShelf(ctx context.Context, archive scanner, asOf checkpoint, r run) (values [][]byte, _ error) {
+func (m Merchant) readShelf(ctx context.Context, archive scanner, shelf string, r run) (values [][]byte, _ error) {
 	k := m.keys()
 	// take moves r's start past those of its entries that a block has, if the block has the first of them.
 	take := func(kv *client.KeyValue) error {
@@ -106,7 +111,7 @@ func (m Merchant) readShelf(ctx context.Context, archive scanner, asOf checkpoin
 		values = append(values, wanted...)
 		return nil
 	}
-	for span := k.blocksEnding(asOf, r.start(), min(r.start()+blockEntries, maxSeq)); len(values) == 0; {
+	for span := k.blocksEnding(shelf, r.start(), min(r.start()+blockEntries, maxSeq)); len(values) == 0; {
 		page, err := archive(ctx, span, client.ScanOptions{MaxKeys: 1})
 		if err != nil || len(page.KeyValues) == 0 {
 			return nil, err
@@ -118,7 +123,7 @@ func (m Merchant) readShelf(ctx context.Context, archive scanner, asOf checkpoin
 	if r.first > r.last {
 		return values, nil
 	}
-	page, err := archive(ctx, k.blocksEnding(asOf, r.first, r.last), client.ScanOptions{Reverse: r.reverse})
+	page, err := archive(ctx, k.blocksEnding(shelf, r.first, r.last), client.ScanOptions{Reverse: r.reverse})
 	for _, kv := range page.KeyValues {
 		if err := take(kv); err != nil {
 			return nil, err

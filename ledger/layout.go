@@ -31,7 +31,7 @@ const (
 	leftKeys   = "}/left/"
 	retiredKey = leftKeys + "retired"
 	shelvedKey = leftKeys + "shelved"
-	shelves    = leftKeys + "shelf/" // + the checkpoint
+	shelves    = leftKeys + "shelf/" // + a shelfName
 	// sweepKey exists while a client archives in the background.
 	sweepKey = "}/sweep"
 	// checkingKey is as checkedKey, and is raised when a check begins.
@@ -47,7 +47,7 @@ const (
 	// keeps them next to the live keys and in the merchant's region.
 	archiveEntries = "~e/"
 	archiveIDs     = account.ArchivedIDs
-	archiveBlocks  = archiveEntries + "blocks/" // + the checkpoint, the last entry and the first
+	archiveBlocks  = archiveEntries + "blocks/" // + a shelfName, the last entry and the first
 	// spareIndexes has a copy of retiredKey, in case a recovery takes the group back to before the archive lost its entries.
 	spareIndexes = archiveEntries + "retired/" // + the checkpoint, and the last entry
 	// stampedIDs has a second copy of each record that is archived after a recovery.

@@ -60,12 +60,10 @@ func (m Merchant) readWhereabouts(ctx context.Context, group scanner) (w whereab
 			continue
 		}
 		seq, err := account.ParseNumber(kv.Value)
-		if name, isShelf := strings.CutPrefix(string(kv.Key), k.of(shelves)); !isShelf {
+		if name, isShelf := strings.CutPrefix(string(kv.Key), k.of(shelves)); isShelf {
+			w.shelves = append(w.shelves, shelf{name, seq})
+		} else {
 			w.shelvedFrom = seq
-		} else if err == nil {
-			var asOf int64
-			asOf, err = account.ParseNumber([]byte(name))
-			w.shelves = append(w.shelves, shelf{checkpoint(asOf), seq})
 		}
 		if err != nil {
 			return w, m.damaged("%q does not say where entries are", kv.Key)
@@ -118,7 +116,7 @@ func (w whereabouts) stretch(r run) (run, *shelf) {
 // readArchive takes one stretch.
 func (m Merchant) readArchive(ctx context.Context, archive scanner, on *shelf, r run, limit int) (client.Page, error) {
 	if on != nil {
-		if values, err := m.readShelf(ctx, archive, on.asOf, r); err != nil || len(values) > 0 {
+		if values, err := m.readShelf(ctx, archive, on.name, r); err != nil || len(values) > 0 {
 			return m.pageOf(r, values), err
 		}
 		r = r.cut(1) // A program that had yet to hear of the upgrade may have archived it singly, but not the next.

@@ -217,7 +217,7 @@ func (in *history) clearArchive(ctx context.Context) error {
 	x := w.retired
 	places := []client.Span{k.entries(archiveEntries, 1, x.Last())}
 	for _, s := range w.shelves {
-		places = append(places, k.blocksEnding(s.asOf, 1, x.Last()))
+		places = append(places, k.blocksEnding(s.name, 1, x.Last()))
 	}
 	var copies []client.Span
 	for _, span := range places {

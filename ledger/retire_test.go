@@ -235,9 +235,23 @@ func FuzzABlockOfEntries(f *testing.F) {
 	f.Add("000000000002/000000000001", retired.AppendEntry(retired.AppendEntry(nil, []byte("a")), []byte("b")))
 	f.Add("000000000002/", []byte("entry"))
 	f.Fuzz(func(t *testing.T, name string, value []byte) {
-		kv := &client.KeyValue{Key: []byte(shop.keys().blocksEnding(0, 0, 0).Start + name), Value: value}
+		kv := &client.KeyValue{Key: []byte(shop.keys().blocksEnding("", 0, 0).Start + name), Value: value}
 		if _, values, err := shop.parseBlock(kv); (err == nil) != (len(values) > 0) || err != nil && !isDamage(err) {
 			t.Errorf("it has %d entries, and %v", len(values), err)
 		}
 	})
+}
+
+func TestBlocksThatAnErasedAccountHasLeftAreNotItsSuccessors(t *testing.T) {
+	a := &ageing{twoRanges: newTwoRanges(t)}
+	a.post(3)
+	archiveAll(t, a.ledger())
+	for _, prefix := range []string{shop.String() + "/", shop.keys().of(archiveIDs)} {
+		_, err := a.ledger().kv.DeleteRange(t.Context(), client.Prefix(prefix))
+		check(t, err)
+	}
+	a.ids = nil
+	a.post(9)
+	archiveAll(t, a.ledger())
+	a.wantEntries()
 }
