@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -76,8 +77,7 @@ func TestRetiredEntriesOutlastAKillASplitAndARestore(t *testing.T) {
 			t.Fatalf("a repeat gets %+v", outcome)
 		}
 	}
-	before, after, _ := strings.Cut(statements(), "after the restore")
-	if got := before[:strings.LastIndex(before, "\n")] + after[strings.Index(after, "\n"):]; got != want {
+	if regexp.MustCompile(`.*after the restore.*\n`).ReplaceAllString(statements(), "") != want {
 		t.Error("the restore has changed a statement")
 	}
 	must(c.runCLI("ledger", "reconcile", "--all"))(t)
