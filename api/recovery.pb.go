@@ -381,6 +381,8 @@ type RangeCopy struct {
 	AppliedIndex uint64 `protobuf:"varint,15,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// The copy has had no write but a restore's, so it may not have had all of those.
 	Importing bool `protobuf:"varint,16,opt,name=importing,proto3" json:"importing,omitempty"`
+	// Unset unless the copy has the terms of the ledger's books.
+	Books *BooksTerms `protobuf:"bytes,17,opt,name=books,proto3" json:"books,omitempty"`
 	// The rebooted nodes that keep the replica's range from a quorum, although it hears a majority.
 	UnprovedVoters []uint32 `protobuf:"varint,45,rep,packed,name=unproved_voters,json=unprovedVoters,proto3" json:"unproved_voters,omitempty"`
 	// The copy is of a replica that met another history of its keys, saved them and stopped.
@@ -532,6 +534,13 @@ func (x *RangeCopy) GetImporting() bool {
 		return x.Importing
 	}
 	return false
+}
+
+func (x *RangeCopy) GetBooks() *BooksTerms {
+	if x != nil {
+		return x.Books
+	}
+	return nil
 }
 
 func (x *RangeCopy) GetUnprovedVoters() []uint32 {
@@ -944,6 +953,8 @@ type RebuiltRange struct {
 	Revision int64  `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	// From other copies of the same moment, as in CopyPart. They stand in for those that the source has lost.
 	Parts []*KeyValue `protobuf:"bytes,5,rep,name=parts,proto3" json:"parts,omitempty"`
+	// The latest terms of the ledger's books that any copy of any range has, if one has any.
+	Books *BooksTerms `protobuf:"bytes,6,opt,name=books,proto3" json:"books,omitempty"`
 	// Nodes ignore this.
 	MarkLostKeys  bool `protobuf:"varint,55,opt,name=mark_lost_keys,json=markLostKeys,proto3" json:"mark_lost_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1011,6 +1022,13 @@ func (x *RebuiltRange) GetRevision() int64 {
 func (x *RebuiltRange) GetParts() []*KeyValue {
 	if x != nil {
 		return x.Parts
+	}
+	return nil
+}
+
+func (x *RebuiltRange) GetBooks() *BooksTerms {
+	if x != nil {
+		return x.Books
 	}
 	return nil
 }
@@ -1159,7 +1177,7 @@ var File_leasekeeper_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1dleasekeeper/v1/recovery.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\"\x0e\n" +
+	"\x1dleasekeeper/v1/recovery.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\x1a!leasekeeper/v1/ledger_books.proto\"\x0e\n" +
 	"\fRecoveryDone\"\x13\n" +
 	"\x11ListCopiesRequest\"\xbf\b\n" +
 	"\x12ListCopiesResponse\x12\x1d\n" +
@@ -1205,7 +1223,7 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"7\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xf9\x05\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xab\x06\n" +
 	"\tRangeCopy\x12/\n" +
 	"\aapplied\x18\x01 \x01(\v2\x15.leasekeeper.v1.RangeR\aapplied\x12+\n" +
 	"\x05range\x18\x02 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x12+\n" +
@@ -1223,7 +1241,8 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\bstranded\x18\r \x01(\bR\bstranded\x12(\n" +
 	"\x10lost_request_ids\x18\x0e \x01(\bR\x0elostRequestIds\x12#\n" +
 	"\rapplied_index\x18\x0f \x01(\x04R\fappliedIndex\x12\x1c\n" +
-	"\timporting\x18\x10 \x01(\bR\timporting\x12'\n" +
+	"\timporting\x18\x10 \x01(\bR\timporting\x120\n" +
+	"\x05books\x18\x11 \x01(\v2\x1a.leasekeeper.v1.BooksTermsR\x05books\x12'\n" +
 	"\x0funproved_voters\x18- \x03(\rR\x0eunprovedVoters\x12\x16\n" +
 	"\x06forked\x182 \x01(\bR\x06forked\x12&\n" +
 	"\x0eproved_current\x18\x8c\x01 \x01(\bR\rprovedCurrent\"7\n" +
@@ -1257,13 +1276,14 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\x06ranges\x18\x02 \x03(\v2\x1c.leasekeeper.v1.RebuiltRangeR\x06ranges\x12\x12\n" +
 	"\x04view\x18\x03 \x01(\fR\x04view\x12\"\n" +
 	"\rlast_range_id\x18\x04 \x01(\x04R\vlastRangeId\x12\x18\n" +
-	"\aprepare\x18\x05 \x01(\bR\aprepare\"\xf4\x01\n" +
+	"\aprepare\x18\x05 \x01(\bR\aprepare\"\xa6\x02\n" +
 	"\fRebuiltRange\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x121\n" +
 	"\x06source\x18\x02 \x01(\v2\x19.leasekeeper.v1.RangeCopyR\x06source\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x12.\n" +
-	"\x05parts\x18\x05 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x05parts\x12$\n" +
+	"\x05parts\x18\x05 \x03(\v2\x18.leasekeeper.v1.KeyValueR\x05parts\x120\n" +
+	"\x05books\x18\x06 \x01(\v2\x1a.leasekeeper.v1.BooksTermsR\x05books\x12$\n" +
 	"\x0emark_lost_keys\x187 \x01(\bR\fmarkLostKeys\"\x98\x01\n" +
 	"\rChooseRequest\x12\x1d\n" +
 	"\n" +
@@ -1321,7 +1341,8 @@ var file_leasekeeper_v1_recovery_proto_goTypes = []any{
 	nil,                        // 17: leasekeeper.v1.ListCopiesResponse.HeardMillisAgoEntry
 	(*Range)(nil),              // 18: leasekeeper.v1.Range
 	(*KeySpan)(nil),            // 19: leasekeeper.v1.KeySpan
-	(*KeyValue)(nil),           // 20: leasekeeper.v1.KeyValue
+	(*BooksTerms)(nil),         // 20: leasekeeper.v1.BooksTerms
+	(*KeyValue)(nil),           // 21: leasekeeper.v1.KeyValue
 }
 var file_leasekeeper_v1_recovery_proto_depIdxs = []int32{
 	4,  // 0: leasekeeper.v1.ListCopiesResponse.copies:type_name -> leasekeeper.v1.RangeCopy
@@ -1336,37 +1357,39 @@ var file_leasekeeper_v1_recovery_proto_depIdxs = []int32{
 	3,  // 9: leasekeeper.v1.RangeCopy.last:type_name -> leasekeeper.v1.LogPosition
 	3,  // 10: leasekeeper.v1.RangeCopy.head:type_name -> leasekeeper.v1.LogPosition
 	19, // 11: leasekeeper.v1.RangeCopy.damaged:type_name -> leasekeeper.v1.KeySpan
-	18, // 12: leasekeeper.v1.CopyPart.range:type_name -> leasekeeper.v1.Range
-	4,  // 13: leasekeeper.v1.CopyPart.copy:type_name -> leasekeeper.v1.RangeCopy
-	20, // 14: leasekeeper.v1.CopyPart.kvs:type_name -> leasekeeper.v1.KeyValue
-	20, // 15: leasekeeper.v1.CopyPart.parts:type_name -> leasekeeper.v1.KeyValue
-	11, // 16: leasekeeper.v1.RebuildRequest.ranges:type_name -> leasekeeper.v1.RebuiltRange
-	18, // 17: leasekeeper.v1.RebuiltRange.range:type_name -> leasekeeper.v1.Range
-	4,  // 18: leasekeeper.v1.RebuiltRange.source:type_name -> leasekeeper.v1.RangeCopy
-	20, // 19: leasekeeper.v1.RebuiltRange.parts:type_name -> leasekeeper.v1.KeyValue
-	18, // 20: leasekeeper.v1.ChooseRequest.range:type_name -> leasekeeper.v1.Range
-	18, // 21: leasekeeper.v1.SettleRequest.ranges:type_name -> leasekeeper.v1.Range
-	1,  // 22: leasekeeper.v1.Recovery.ListCopies:input_type -> leasekeeper.v1.ListCopiesRequest
-	6,  // 23: leasekeeper.v1.Recovery.Enlist:input_type -> leasekeeper.v1.EnlistRequest
-	8,  // 24: leasekeeper.v1.Recovery.Bar:input_type -> leasekeeper.v1.BarRequest
-	9,  // 25: leasekeeper.v1.Recovery.ReadCopy:input_type -> leasekeeper.v1.CopyPart
-	9,  // 26: leasekeeper.v1.Recovery.MendCopy:input_type -> leasekeeper.v1.CopyPart
-	10, // 27: leasekeeper.v1.Recovery.Rebuild:input_type -> leasekeeper.v1.RebuildRequest
-	12, // 28: leasekeeper.v1.Recovery.Choose:input_type -> leasekeeper.v1.ChooseRequest
-	13, // 29: leasekeeper.v1.Recovery.Settle:input_type -> leasekeeper.v1.SettleRequest
-	2,  // 30: leasekeeper.v1.Recovery.ListCopies:output_type -> leasekeeper.v1.ListCopiesResponse
-	7,  // 31: leasekeeper.v1.Recovery.Enlist:output_type -> leasekeeper.v1.EnlistResponse
-	0,  // 32: leasekeeper.v1.Recovery.Bar:output_type -> leasekeeper.v1.RecoveryDone
-	9,  // 33: leasekeeper.v1.Recovery.ReadCopy:output_type -> leasekeeper.v1.CopyPart
-	0,  // 34: leasekeeper.v1.Recovery.MendCopy:output_type -> leasekeeper.v1.RecoveryDone
-	0,  // 35: leasekeeper.v1.Recovery.Rebuild:output_type -> leasekeeper.v1.RecoveryDone
-	0,  // 36: leasekeeper.v1.Recovery.Choose:output_type -> leasekeeper.v1.RecoveryDone
-	0,  // 37: leasekeeper.v1.Recovery.Settle:output_type -> leasekeeper.v1.RecoveryDone
-	30, // [30:38] is the sub-list for method output_type
-	22, // [22:30] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	20, // 12: leasekeeper.v1.RangeCopy.books:type_name -> leasekeeper.v1.BooksTerms
+	18, // 13: leasekeeper.v1.CopyPart.range:type_name -> leasekeeper.v1.Range
+	4,  // 14: leasekeeper.v1.CopyPart.copy:type_name -> leasekeeper.v1.RangeCopy
+	21, // 15: leasekeeper.v1.CopyPart.kvs:type_name -> leasekeeper.v1.KeyValue
+	21, // 16: leasekeeper.v1.CopyPart.parts:type_name -> leasekeeper.v1.KeyValue
+	11, // 17: leasekeeper.v1.RebuildRequest.ranges:type_name -> leasekeeper.v1.RebuiltRange
+	18, // 18: leasekeeper.v1.RebuiltRange.range:type_name -> leasekeeper.v1.Range
+	4,  // 19: leasekeeper.v1.RebuiltRange.source:type_name -> leasekeeper.v1.RangeCopy
+	21, // 20: leasekeeper.v1.RebuiltRange.parts:type_name -> leasekeeper.v1.KeyValue
+	20, // 21: leasekeeper.v1.RebuiltRange.books:type_name -> leasekeeper.v1.BooksTerms
+	18, // 22: leasekeeper.v1.ChooseRequest.range:type_name -> leasekeeper.v1.Range
+	18, // 23: leasekeeper.v1.SettleRequest.ranges:type_name -> leasekeeper.v1.Range
+	1,  // 24: leasekeeper.v1.Recovery.ListCopies:input_type -> leasekeeper.v1.ListCopiesRequest
+	6,  // 25: leasekeeper.v1.Recovery.Enlist:input_type -> leasekeeper.v1.EnlistRequest
+	8,  // 26: leasekeeper.v1.Recovery.Bar:input_type -> leasekeeper.v1.BarRequest
+	9,  // 27: leasekeeper.v1.Recovery.ReadCopy:input_type -> leasekeeper.v1.CopyPart
+	9,  // 28: leasekeeper.v1.Recovery.MendCopy:input_type -> leasekeeper.v1.CopyPart
+	10, // 29: leasekeeper.v1.Recovery.Rebuild:input_type -> leasekeeper.v1.RebuildRequest
+	12, // 30: leasekeeper.v1.Recovery.Choose:input_type -> leasekeeper.v1.ChooseRequest
+	13, // 31: leasekeeper.v1.Recovery.Settle:input_type -> leasekeeper.v1.SettleRequest
+	2,  // 32: leasekeeper.v1.Recovery.ListCopies:output_type -> leasekeeper.v1.ListCopiesResponse
+	7,  // 33: leasekeeper.v1.Recovery.Enlist:output_type -> leasekeeper.v1.EnlistResponse
+	0,  // 34: leasekeeper.v1.Recovery.Bar:output_type -> leasekeeper.v1.RecoveryDone
+	9,  // 35: leasekeeper.v1.Recovery.ReadCopy:output_type -> leasekeeper.v1.CopyPart
+	0,  // 36: leasekeeper.v1.Recovery.MendCopy:output_type -> leasekeeper.v1.RecoveryDone
+	0,  // 37: leasekeeper.v1.Recovery.Rebuild:output_type -> leasekeeper.v1.RecoveryDone
+	0,  // 38: leasekeeper.v1.Recovery.Choose:output_type -> leasekeeper.v1.RecoveryDone
+	0,  // 39: leasekeeper.v1.Recovery.Settle:output_type -> leasekeeper.v1.RecoveryDone
+	32, // [32:40] is the sub-list for method output_type
+	24, // [24:32] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_recovery_proto_init() }
@@ -1376,6 +1399,7 @@ func file_leasekeeper_v1_recovery_proto_init() {
 	}
 	file_leasekeeper_v1_batch_proto_init()
 	file_leasekeeper_v1_kv_proto_init()
+	file_leasekeeper_v1_ledger_books_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -27,6 +27,7 @@ A statement of a finished day must still never change, so statements keep the da
 The copy is not among the keys, so a backup has only the record, `_ledger/{books}`. A restore spreads that before it lets clients in, and so does a node after `recover` or after the record has been put back.
 At first that did nothing while the record was lost, so a range that started empty and had only its accounts restored took entries for closed days. Ranges now answer with their own terms, and the latest go round once more.
 They go into the record too, or the next close would spread its earlier settings and end strict books. A setting that is given always gets a new revision, since ranges that are ahead of the record ignored it.
+That took some seconds, in which a rebuilt range whose source had missed a close took entries for the closed day. So `recover` now reads the terms of every copy that it finds, and each rebuilt range starts with the latest. The spreading remains for the record, and for terms that only the record has.
 A merge of two ranges must keep the later of their copies.
 
 A close stores its day, gives it to every range, and then waits for a new feed's first mark. A transfer of a closed day has had all its votes before the last of those entries, so it commits below the mark. The record then says that the day is final.

@@ -32,6 +32,8 @@ Five nodes in three zones are not enough: with three in one and one in each othe
 | Note each removal of a replica, and erase those keys | It misses what left before the policy was set, and a crash between the two |
 | **Assume the worst of every barred key, and record what has been erased** | It needs no knowledge of the past. A node that never had the keys does the work once in vain. A new directory starts with all of them recorded |
 
+Under a marketplace's load, nodes first made a pass for each few replicas that had left, which for hours of moves would have been hours of passes. A pass now waits until the last has left, or none has for 30 s.
+
 - **The log.** The steps of its expiry are taken at once. It first took 31 s on an idle cluster, all of it the 30 s for which a log is kept after any peer was away. It now waits only while one is.
 - **The history.** Deleting its files would end every feed and continuous backup that is behind, in regions that the policy is not about. So the records' effects are zeroed in a copy of the file, with the same lengths. The first design filled them with 0xff and had no flag, and an existing test's records were all 0xff.
 - **The tables.** A compaction is not enough. If a backup's view was open when a deletion reached the last level, the value lies there beside it, and Pebble rewrites that table only under one from above. So each such table gets the deletion of a key that is too long to exist. The first design skipped spans in which `ScanStatistics` found nothing. In the test it found nothing in a table that had two deleted keys and their values, and we did not find out why. Responses are stored with request IDs, and have the values that a batch read.

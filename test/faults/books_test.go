@@ -108,7 +108,7 @@ func TestRangesLearnTheBooksTermsAgainAfterARecoveryAndARestore(t *testing.T) {
 		return err
 	})
 	books := c.ledger(t)
-	c.within(t, time.Minute, func(ctx context.Context) error { return everyRangeRefuses(ctx, books) })
+	check(t, everyRangeRefuses(c.ctx, books))
 
 	c.loseEverything(t)
 	must(c.runCLI("restore", saved, "--nodes", fmt.Sprint(len(c.Nodes))))(t)

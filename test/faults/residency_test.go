@@ -43,7 +43,9 @@ func (c confined) write(t *testing.T) {
 		{"txn", "--then=put west/{00000160}/note other", "--then=put " + confinedKey + "2 " + c.marker, "--then=get " + confinedKey},
 		{"txn", "--then=put " + confinedKey + "3 " + c.marker, "--then=get " + confinedKey, "--then=put west/{00000160}/note other"},
 		{"ledger", "open", "east/2", "--currency=EUR"},
+		{"ledger", "open", "west/160", "--currency=EUR"},
 		{"ledger", "post", "east/2", "--id=" + id, "--amount=5", "--data=" + c.marker},
+		{"ledger", "transfer", "--id=t" + id, "--leg=east/2=-1", "--leg=west/160=1", "--data=" + c.marker, "--ref=" + c.marker + id, "--metadata=name=" + c.marker},
 	} {
 		must(c.runCLI(append(args, through, "--timeout=1m")...))(t)
 	}

@@ -7,6 +7,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
 
@@ -36,6 +37,9 @@ type outset struct {
 	// timely is the revision that the time alone gives. No range has reached it, unless a clock is wrong.
 	timely int64
 	epoch  ranges.RecoveryEpoch
+	// books keeps a range whose source has missed the close of a period from taking an entry for it. A close
+	// goes to every range that can have an account, so any survivor of any of them may know of it.
+	books *account.Books
 }
 
 // outsetAt returns the outset of a range that has no copy.
@@ -58,6 +62,9 @@ func (o *outset) passRestore(r placement.Restore, now time.Time) {
 // pass raises o above all that the copy's range can have reached by now. It follows passRestore.
 func (o *outset) pass(held *api.RangeCopy, now time.Time) {
 	o.term = max(o.term, held.GetLast().GetTerm()+termLeap)
+	if terms := held.GetBooks(); terms != nil {
+		o.books = o.books.With(terms)
+	}
 
 	// A leap would take the revision past the start of the next restore or recovery.
 	// It is kept for a copy that shows this clock to be behind.

@@ -133,3 +133,19 @@ func TestNoCopyOfARestoredClusterTakesARecoveryPastTheNext(t *testing.T) {
 		}
 	}
 }
+
+func TestRebuiltRangesStartWithTheLatestBooksOfAnyCopy(t *testing.T) {
+	with := func(node uint32, id uint64, start, end string, terms *api.BooksTerms) held {
+		return held{node: node, id: id, generation: 2, start: start, end: end, term: 2, index: 10, edit: func(c *api.RangeCopy) { c.Books = terms }}
+	}
+	p, err := NewPlan(censusOf([]uint32{4, 5}, []held{
+		with(4, 9, "", "m", &api.BooksTerms{Revision: 8, Closed: 100, Strict: true}), with(5, 9, "", "m", nil),
+		with(5, 10, "m", "", &api.BooksTerms{Revision: 5, Closed: 130}),
+	}), Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if got := p.outset.books; got == nil || got.Closed != 130 || !got.Strict {
+		t.Errorf("the ranges would start with %+v", got)
+	}
+}

@@ -254,6 +254,9 @@ func (r *round) rebuild(ctx context.Context) error {
 			postponed = fmt.Sprintf(", and waiting for node %d to catch up with a split of range %d", next.Source.Host.Node(), next.Source.GetApplied().GetId())
 		default:
 			rebuilt := &api.RebuiltRange{Range: next.Desc.Proto(), Term: r.outset.term, Revision: r.outset.revision}
+			if r.outset.books != nil && !next.Desc.System() {
+				rebuilt.Books = r.outset.books.Terms()
+			}
 			if next.Source != nil {
 				rebuilt.Source = next.Source.RangeCopy
 			}

@@ -298,7 +298,7 @@ func checkPlanned(desc *ranges.Descriptor) error {
 
 func rebuilding(r *api.RebuiltRange, view *membership.View, lastRange ranges.ID) (rebuild.Range, error) {
 	desc := ranges.FromProto(r.GetRange())
-	b := rebuild.Range{Desc: desc, Source: r.GetSource(), Term: r.GetTerm(), Revision: r.GetRevision(), Spares: state.Spares{Parts: r.GetParts()}}
+	b := rebuild.Range{Desc: desc, Source: r.GetSource(), Term: r.GetTerm(), Revision: r.GetRevision(), Books: r.GetBooks(), Spares: state.Spares{Parts: r.GetParts()}}
 	if err := checkPlanned(desc); err != nil || !desc.System() {
 		return b, err
 	}

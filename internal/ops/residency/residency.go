@@ -17,8 +17,13 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/placement"
 )
 
-// lookEvery is far less than a replica takes to arrive and to leave again.
-const lookEvery = 250 * time.Millisecond
+const (
+	// lookEvery is far less than a replica takes to arrive and to leave again.
+	lookEvery = 250 * time.Millisecond
+	// An erasure costs much the same whatever its keys. So while replicas are still leaving,
+	// which can take hours, none begins until they have stopped for stalledAfter.
+	stalledAfter = 30 * time.Second
+)
 
 // A Step erases keys from one kind of file.
 type Step struct {
@@ -83,11 +88,17 @@ func (e *Eraser) Run(ctx context.Context) {
 	var running *erasure
 	defer func() { running.stop() }()
 	unsaved := e.cfg.Erased != nil
+	var last *keys.Set
+	var changedAt time.Time
 	system.Repeat(ctx, e.cfg.Logger, "erasing keys that belong in other regions", lookEvery, func(attempt context.Context) error {
 		absent, err := e.absent(attempt)
 		if err != nil {
 			return err
 		}
+		if !absent.Equal(last) {
+			last, changedAt = absent, time.Now()
+		}
+		settled := absent.Equal(e.barredNow()) || time.Since(changedAt) >= stalledAfter
 		// Only this goroutine changes the set. Keys that may come back are no longer known to be erased.
 		erased := e.erased.Minus(e.erased.Minus(absent))
 		switch {
@@ -105,7 +116,7 @@ func (e *Eraser) Run(ctx context.Context) {
 		e.mu.Lock()
 		e.erased = erased
 		e.mu.Unlock()
-		if due := absent.Minus(erased); running == nil && len(due.Spans()) > 0 {
+		if due := absent.Minus(erased); running == nil && settled && due != nil {
 			running = e.start(ctx, due)
 		} else if running == nil {
 			e.say(awaitingMoves)

@@ -13,6 +13,9 @@ func (s *Service) DescribeCopy(st *replica.State, span keys.Span) *api.RangeCopy
 		Last: PositionProto(st.Applied), Head: PositionProto(st.Head), Revision: st.Revision, HeardUnixMilli: st.ExtendedAt().UnixMilli(),
 		Importing: st.Importing,
 	}
+	if st.Books != nil {
+		held.Books = st.Books.Terms()
+	}
 	var unreadable []keys.Span
 	unreadable, held.LostRequestIds = s.loop.Engine.LossesIn(st.Desc.Space, span)
 	for _, lost := range unreadable {

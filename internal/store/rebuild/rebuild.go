@@ -75,6 +75,8 @@ type Range struct {
 	// Term and Revision are where the range begins. They must be above all that its keys can have had.
 	Term     uint64
 	Revision int64
+	// Books, if set, are terms that the range must keep from its first write, whatever its source had.
+	Books *api.BooksTerms
 	// Seed, if set, writes over the copy. It must be safe to repeat.
 	Seed func(*state.Writer)
 	// Spares stand in for what the copy has lost. What Seed writes there is left out with the damage.
@@ -214,6 +216,9 @@ func (b *Range) restart(st replica.State) replica.State {
 	// Only the term is also above an earlier recovery that the source has missed.
 	st.Lease = lease.Lease{Sequence: max(st.Lease.Sequence+sequenceLeap, lease.Sequence(b.Term)), Released: true}
 	st.Lost = st.Lost.Within(b.Desc.Span)
+	if b.Books != nil {
+		st.Books = st.Books.With(b.Books)
+	}
 	st.Unmeasured = true // It may have only a part of its source's keys.
 	return st
 }
