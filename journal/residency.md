@@ -45,7 +45,8 @@ On nine nodes that shared four cores, with a few keys, the three tests on real p
 
 Requests pay nothing. A node with no barred keys looks at a pointer four times a second, and any other lists its replicas as often.
 
-## What is left
+## A backup of a prefix
 
-- A transaction that is open across the edge of `backup --prefix` cannot be decided from that backup, so its key groups are restored as lost. Asking the other parts for their votes would mend that.
-- A continuous backup takes every key.
+It is a partial backup whose gaps were chosen. That alone could not decide a transfer that was open across the prefix's edge, and would restore its account as lost. Every range is pinned at the instant anyway, and an export starts with its transactions' records. So the command reads just that start from the ranges concerned, and keeps their votes without their writes. A restore loads those into the gaps, where the cluster finds them as usual.
+
+A continuous backup still takes every key.

@@ -18,6 +18,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
+	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
 
 // errPinsLost means that the instant can no longer be copied, but that a later one might be.
@@ -135,30 +136,43 @@ func (in *instant) fetch(ctx context.Context, s *source, m *mark, to *dataFile, 
 	if err := to.dropUnfinished(); err != nil {
 		return Piece{}, err
 	}
+	var parts []*txn.Record
+	piece, idsBefore, err := in.export(ctx, s, m, to, meter, func(kv *api.KeyValue) error {
+		if len(in.opts.Prefixes) == 0 {
+			return nil
+		}
+		return collectPart(&parts, kv)
+	})
+	if err != nil {
+		return Piece{}, err
+	}
+	piece.File, piece.Offset, piece.Time = to.number, to.end, m.time
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	in.idsBefore, in.parts = max(in.idsBefore, idsBefore), append(in.parts, parts...)
+	return piece, nil
+}
+
+// export copies a range's export to a writer, and shows visit its items.
+func (in *instant) export(ctx context.Context, s *source, m *mark, to io.Writer, meter meter, visit func(*api.KeyValue) error) (piece Piece, idsBefore int64, err error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	r := &exportReader{timeout: in.opts.Timeout}
 	r.silence = time.AfterFunc(r.timeout, func() { cancel(status.Errorf(codes.DeadlineExceeded, "silent for %v", r.timeout)) })
 	defer r.silence.Stop()
 
-	var piece Piece
-	var err error
 	if r.stream, err = s.Export(ctx, &api.ExportRequest{Epoch: uint64(in.epoch), RangeId: uint64(m.id)}); err == nil {
-		piece, err = decodePiece(ctx, io.TeeReader(r, to), true, meter, func(*api.KeyValue) error { return nil })
+		piece, err = decodePiece(ctx, io.TeeReader(r, to), true, meter, visit)
 	}
 	switch _, local := errors.AsType[*fs.PathError](err); {
 	case local:
-		return Piece{}, err
+		return Piece{}, 0, err
 	case err != nil:
-		return Piece{}, cmp.Or(context.Cause(ctx), err)
+		return Piece{}, 0, cmp.Or(context.Cause(ctx), err)
 	case !bytes.Equal(piece.Start, m.span.Start) || !bytes.Equal(piece.End, m.span.End):
-		return Piece{}, status.Errorf(codes.DataLoss, "it sent %v", piece.span())
+		return Piece{}, 0, status.Errorf(codes.DataLoss, "it sent %v", piece.span())
 	}
-	piece.File, piece.Offset, piece.Time = to.number, to.end, m.time
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.idsBefore = max(in.idsBefore, r.idsBefore)
-	return piece, nil
+	return piece, r.idsBefore, nil
 }
 
 // exportReader runs its timer only while it waits for the node.

@@ -22,6 +22,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 	"tallybrook.example/leasekeeper/internal/net/rpc"
 	"tallybrook.example/leasekeeper/internal/rules/cut"
+	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
 
 const (
@@ -85,6 +86,8 @@ type instant struct {
 	pinnedAt time.Time
 	// idsBefore is the latest that any range's export has given, in Unix nanoseconds.
 	idsBefore int64
+	// parts has the records of transactions in the ranges that have been copied, if only some are.
+	parts []*txn.Record
 }
 
 // everywhere calls every source at once, and returns as soon as one fails.

@@ -65,6 +65,7 @@ type Manifest struct {
 	PlacementCached bool `json:"placement_cached,omitempty"`
 	// Prefixes, if there are any, have the only keys that were asked for. The others are among Missing.
 	Prefixes [][]byte `json:"prefixes,omitempty"`
+	Poll     Poll     `json:"poll,omitzero"`
 	// Pieces and Missing are each in key order, and together cover every key once.
 	Pieces  []Piece `json:"ranges"`
 	Missing []Gap   `json:"missing,omitempty"`

@@ -123,6 +123,10 @@ func (r restorer) fill(ctx context.Context, v *Verified) error {
 
 // finish opens the cluster to clients, or returns the shards that have yet to load their shares.
 func (r restorer) finish(ctx context.Context, v *Verified) (awaited []uint32, err error) {
+	// The cluster decides each transaction by asking all its parts. These lie in the gaps.
+	if err := r.loadParts(ctx, v.Poll.Votes, r.anywhere); err != nil {
+		return nil, err
+	}
 	// The gaps are marked after a shard's own keys have been loaded, and before the cluster can open.
 	if err := r.markLost(ctx, v); err != nil {
 		return nil, err

@@ -44,6 +44,7 @@ type report struct {
 	Backup    string  `json:"backup"`
 	Pieces    []Piece `json:"ranges"`
 	IDsBefore int64   `json:"ids_before"`
+	Poll      Poll    `json:"poll,omitzero"`
 }
 
 func (c *coordinator) takeShared(ctx context.Context, files *fileSet) (m *Manifest, err error) {
@@ -103,6 +104,9 @@ func (c *coordinator) leadTeam(ctx context.Context, t *team, files *fileSet) (*M
 	if m.Pieces, err = in.copyAll(ctx, files, newMeter(c.opts.BytesPerSecond, c.progress)); err != nil {
 		return nil, err
 	}
+	if m.Poll, err = in.poll(ctx); err != nil {
+		return nil, err
+	}
 	m.Instant, m.Missing, m.IDsBefore = in.at, in.missing, in.idsBefore
 	for index := 1; index < t.shard.Count; index++ {
 		r, err := awaitDocument[report](t, reportName(index))
@@ -112,7 +116,7 @@ func (c *coordinator) leadTeam(ctx context.Context, t *team, files *fileSet) (*M
 		if r.Backup != m.ID {
 			return nil, fmt.Errorf("shard %v %w", Shard{index, t.shard.Count}, errOtherRun)
 		}
-		m.Pieces, m.IDsBefore = append(m.Pieces, r.Pieces...), max(m.IDsBefore, r.IDsBefore)
+		m.Pieces, m.IDsBefore, m.Poll = append(m.Pieces, r.Pieces...), max(m.IDsBefore, r.IDsBefore), m.Poll.with(r.Poll)
 	}
 	slices.SortFunc(m.Pieces, func(a, b Piece) int { return bytes.Compare(a.Start, b.Start) })
 	return m, nil
@@ -176,6 +180,9 @@ func (c *coordinator) copyShare(ctx context.Context, t *team, files *fileSet) (r
 	if err == nil {
 		r.Pieces, err = in.copyAll(ctx, files, newMeter(c.opts.BytesPerSecond, c.progress))
 		r.Backup, r.IDsBefore = p.Backup, in.idsBefore
+	}
+	if err == nil {
+		r.Poll, err = in.poll(ctx)
 	}
 	return r, err
 }

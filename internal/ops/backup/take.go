@@ -123,7 +123,10 @@ func (c *coordinator) copyInstant(ctx context.Context, m *Manifest, files *fileS
 		return err
 	}
 	m.Instant, m.Missing = in.at, in.missing
-	m.Pieces, err = in.copyAll(ctx, files, newMeter(c.opts.BytesPerSecond, c.progress))
+	if m.Pieces, err = in.copyAll(ctx, files, newMeter(c.opts.BytesPerSecond, c.progress)); err != nil {
+		return err
+	}
+	m.Poll, err = in.poll(ctx)
 	m.IDsBefore = in.idsBefore
 	return err
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -11,8 +12,10 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
 
+// isMissing reports whether the backup cannot tell how a group has voted.
 func (m *Manifest) isMissing(group []byte) bool {
-	return slices.ContainsFunc(m.Missing, func(gap Gap) bool { return gap.span().Contains(group) })
+	return slices.ContainsFunc(m.Missing, func(gap Gap) bool { return gap.span().Contains(group) }) &&
+		!slices.ContainsFunc(m.Poll.Groups, func(asked []byte) bool { return bytes.Equal(asked, group) })
 }
 
 // findUndecided sets Undecided, once the share has been read. A shard also reads those of the
@@ -42,8 +45,8 @@ func (v *Verified) findUndecided(ctx context.Context, opts Options) error {
 	if err != nil {
 		return err
 	}
-	all := unfinished.Undecided(append(own, slices.Concat(others...)...), v.isMissing)
-	v.Undecided = slices.DeleteFunc(all, func(r *txn.Record) bool { return !span.Contains(r.Group) })
+	all := unfinished.Undecided(slices.Concat(own, slices.Concat(others...), v.votes), v.isMissing)
+	v.Undecided = slices.DeleteFunc(all, func(r *txn.Record) bool { return !span.Contains(r.Group) || slices.Contains(v.votes, r) })
 	return nil
 }
 

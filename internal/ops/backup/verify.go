@@ -37,6 +37,8 @@ type Verified struct {
 	seals []seal
 	// parts has the records of transactions in each of those pieces.
 	parts [][]*txn.Record
+	// votes are those of the manifest's poll.
+	votes []*txn.Record
 	// changes is nil, or has what a continuous backup's log does to each of those pieces.
 	changes *backuplog.Overlay
 	// counted is how many keys the share restores, and logBytes is the size of the log that changes came from.
@@ -119,7 +121,8 @@ func openShare(ctx context.Context, store objects.Store, shard Shard) (*Verified
 		err = m.checkFilesExist(ctx, store)
 	}
 	share := shard.share(m.Pieces)
-	return &Verified{Manifest: m, store: store, shard: shard, share: share, seals: make([]seal, len(share)), parts: make([][]*txn.Record, len(share))}, err
+	votes, failure := m.Poll.records()
+	return &Verified{Manifest: m, store: store, shard: shard, share: share, seals: make([]seal, len(share)), parts: make([][]*txn.Record, len(share)), votes: votes}, cmp.Or(err, failure)
 }
 
 // checkFilesExist returns errMissing unless one listing has the manifest and all its data files.
