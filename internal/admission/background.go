@@ -26,7 +26,7 @@ func (c *Controller) Busy() bool {
 	now := c.now()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.gate.shutFor(now) > 0 || c.gate.heldWithin(busyFor, now) || c.backlog.Strain() >= health.Strained
+	return c.gate.shutFor(now) > 0 || c.gate.heldWithin(busyFor, now) || c.backlog.Strain() >= health.Lagging
 }
 
 // Short reports whether the node is short of CPU, or is holding requests back.

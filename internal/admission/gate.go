@@ -10,6 +10,8 @@ import (
 const (
 	// Requests may start for grace after the loop's next round is due, which outlasts a garbage collection.
 	grace = 100 * time.Millisecond
+	// A round that ends LateRound late had more work than longer rounds can save.
+	LateRound = 20 * time.Millisecond
 	// A starved node still starts trickle requests a round. So few are not what its CPU goes
 	// on. A long request counts for longCost of them.
 	trickle, longCost = 64, 16
@@ -99,6 +101,15 @@ func (c *Controller) EndRound(r Round) {
 	defer c.mu.Unlock()
 	c.gate.endRound(r)
 	c.dispatch()
+}
+
+// LoopIsLate reports whether the node is short of CPU, and its loop's rounds are overdue at this moment.
+// Applying other holders' writes and compacting then give way, so that it goes on logging.
+func (c *Controller) LoopIsLate() bool {
+	now := c.now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.gate.shortOfCPU && c.gate.shutFor(now.Add(grace-LateRound)) > 0
 }
 
 // Starvation says how short of CPU the node is.

@@ -3,7 +3,6 @@ package store
 import (
 	"io"
 
-	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
@@ -50,7 +49,7 @@ func (s *Store) dispatch(m *consensus.Message, from *peer.Link) {
 			from.Answer(m, consensus.Absent)
 		}
 	case m.To < r.Self:
-	case m.Kind == consensus.Append && !r.State.Desc.System() && s.Monitor.Backlog() > admission.MaxFollowerBacklog:
+	case m.Kind == consensus.Append && !r.State.Desc.System() && !s.Monitor.Backlog().TakesAppends():
 		r.Group.NoteCommit(m)
 	default:
 		r.Receive(m, from)

@@ -37,7 +37,9 @@ const (
 	AtEase Strain = iota
 	// Busy nodes are spared work that can wait: more leases, and entries to catch up on.
 	Busy
-	// Strained nodes get entries faster than they can apply them.
+	// Lagging nodes get entries faster than they can apply them, and still log them promptly.
+	Lagging
+	// Strained nodes cannot even do that.
 	Strained
 )
 
@@ -74,6 +76,9 @@ type Header struct {
 // These are set in the encoded Strain of a header that ends with a Forecast, an Edition and a Promptness, in that order.
 const hasForecast, hasEdition, hasPromptness Strain = 0x40, 0x20, 0x10
 
+// Release 0.4 has no Lagging, and gives its number to Strained. So both are encoded as that, with the bit onlyLags for the lesser.
+const onlyLags Strain = 0x08
+
 // Encode appends h to buf.
 func (h *Header) Encode(buf []byte) []byte {
 	buf = wire.Append(wire.Append(wire.Append(buf, h.Process), h.Sent.Wall), h.Sent.Mono)
@@ -81,7 +86,10 @@ func (h *Header) Encode(buf []byte) []byte {
 	buf = wire.Append(wire.Append(wire.Append(buf, h.EchoProcess), h.Echo), h.EchoHeld)
 	buf = wire.Append(wire.Append(buf, h.Started), h.Synced)
 	buf = wire.Append(wire.Append(buf, h.HighWater.Process), h.HighWater.Position)
-	strain := h.Strain
+	strain := min(h.Strain, Lagging)
+	if h.Strain == Lagging {
+		strain |= onlyLags
+	}
 	if h.Work.Forecast != (Forecast{}) {
 		strain |= hasForecast
 	}
@@ -137,6 +145,13 @@ func (h *Header) Decode(r *wire.Reader) error {
 		wire.Read(r, &h.Promptness.Tail)
 		wire.Read(r, &h.Promptness.Recent)
 		h.Promptness.Slow = r.Bool()
+	}
+	switch h.Strain {
+	case AtEase, Busy:
+	case Lagging | onlyLags:
+		h.Strain = Lagging
+	default:
+		h.Strain = Strained
 	}
 	return r.Err()
 }

@@ -45,7 +45,7 @@ func FuzzHeader(f *testing.F) {
 	seed.Edition = 17
 	check(f, seed)
 	f.Add(seed.Encode(nil))
-	seed.Promptness = Promptness{Tail: 17, Recent: 18, Slow: true}
+	seed.Promptness, seed.Strain = Promptness{Tail: 17, Recent: 18, Slow: true}, Lagging
 	check(f, seed)
 	f.Add(seed.Encode(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -54,4 +54,11 @@ func FuzzHeader(f *testing.F) {
 			check(t, h)
 		}
 	})
+}
+
+func TestStrainedKeepsTheNumberThatRelease04GaveIt(t *testing.T) {
+	// Only the two numbers of its work follow it.
+	if encoded := (&Header{Strain: Strained}).Encode(nil); encoded[len(encoded)-3] != 2 {
+		t.Errorf("it is encoded as % x", encoded)
+	}
 }

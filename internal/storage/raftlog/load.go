@@ -28,13 +28,33 @@ func (g *Group) StartLoad(lo, hi uint64, maxBytes int) *Load {
 	for ; end < hi && end <= g.released() && bytes+g.slot(end).shape.size() <= maxBytes; end++ {
 		bytes += g.slot(end).shape.size()
 	}
-	ld := &Load{directory: g.log.files.directory, entries: make([]Entry, end-lo), slots: make([]slot, end-lo), bytes: bytes}
-	for i := range ld.slots {
-		index := lo + uint64(i)
-		ld.slots[i] = *g.slot(index)
-		ld.entries[i] = Entry{Index: index, Term: g.term(index), Conf: ld.slots[i].shape.conf()}
+	ld := g.newLoad(int(end - lo))
+	for index := lo; index < end; index++ {
+		ld.add(g, index)
 	}
 	return ld
+}
+
+// StartLoadOf plans a read of the given entries, which must be in the log and synced.
+func (g *Group) StartLoadOf(indexes []uint64) *Load {
+	ld := g.newLoad(len(indexes))
+	for _, index := range indexes {
+		if index <= g.base.Index || index > g.Last() || !g.Synced(index) {
+			panic(fmt.Sprintf("raftlog: %+v: load of %d, which is not on the disk (the log has (%d, %d])", g.key, index, g.base.Index, g.Last()))
+		}
+		ld.add(g, index)
+	}
+	return ld
+}
+
+func (g *Group) newLoad(entries int) *Load {
+	return &Load{directory: g.log.files.directory, entries: make([]Entry, 0, entries), slots: make([]slot, 0, entries)}
+}
+
+func (ld *Load) add(g *Group, index uint64) {
+	s := *g.slot(index)
+	ld.slots, ld.bytes = append(ld.slots, s), ld.bytes+s.shape.size()
+	ld.entries = append(ld.entries, Entry{Index: index, Term: g.term(index), Conf: s.shape.conf()})
 }
 
 // Bytes returns the size of the entries' Data.

@@ -39,17 +39,25 @@ type Applier struct {
 	batch          []Task
 	commits        uint64
 	DeferredQueues DeferredQueues
+	// inMemory is Retention.Deferred.
+	inMemory int
+	// loading is the part of Bytes that is only in the log, and lastLoad is the latest such task.
+	loading  int
+	lastLoad Ticket
 	// marks has the latest user's task as of each tick, until the engine has it.
 	marks []mark
 }
 
 // New returns an applier with nothing to do. Its caller must set committed.
 func New(l *loop.Loop) *Applier {
-	return &Applier{loop: l, Writer: TaskWriter{Writer: l.Engine.NewWriter()}}
+	return &Applier{loop: l, Writer: TaskWriter{Writer: l.Engine.NewWriter()}, inMemory: l.Retention.Deferred}
 }
 
 // Backlog returns the bytes that the engine should have by now, or is about to be given.
 func (a *Applier) Backlog() int { return a.Bytes + a.DeferredQueues.Overdue() }
+
+// Arrears returns the part of Backlog that is other holders' writes, and either waits for room in a commit or is only in the log.
+func (a *Applier) Arrears() int { return a.loading + a.DeferredQueues.Overdue() }
 
 type mark struct {
 	ticket Ticket
@@ -102,6 +110,8 @@ type Task struct {
 	Effects  state.Effects
 	Proposed *serve.Evaluated
 	Respond  serve.RespondFunc
+	// spilled, if set, stands for Effects until the worker has read them back.
+	spilled *spilled
 	// Request is a write of format 1, which is committed by itself since its size is unknown.
 	Request []byte
 	// Run may make other changes.
@@ -112,7 +122,12 @@ type Task struct {
 	onStops func(*TaskWriter) error
 }
 
-func (t *Task) size() int { return len(t.Effects) + len(t.Request) + serve.WriteOverhead/8 }
+func (t *Task) size() int {
+	if t.spilled != nil {
+		return t.spilled.bytes
+	}
+	return len(t.Effects) + len(t.Request) + serve.WriteOverhead/8
+}
 
 // endsCommit reports whether no later task may share t's commit.
 func (t *Task) endsCommit() bool { return t.Alone != nil || t.Request != nil }
@@ -148,12 +163,14 @@ func (a *Applier) AfterAll(run func()) {
 }
 
 // next takes the tasks for one commit, and says how many are from each queue.
-func (a *Applier) next() (taken [2]uint64, bytes int) {
+func (a *Applier) next() (taken [2]uint64, bytes, loaded int) {
 	a.batch = a.batch[:0]
 	for _, space := range [...]api.Space{api.Space_SPACE_SYSTEM, api.Space_SPACE_USER} {
 		q, n := &a.queues[space], 0
 		for ; n < len(q.tasks) && len(a.batch)+n < maxCommitTasks && bytes < MaxCommitBytes; n++ {
-			bytes += q.tasks[n].size()
+			if bytes += q.tasks[n].size(); q.tasks[n].spilled != nil {
+				loaded += q.tasks[n].size()
+			}
 		}
 		a.batch = append(a.batch, q.tasks[:n]...)
 		clear(q.tasks[:n])
@@ -179,7 +196,7 @@ func (a *Applier) next() (taken [2]uint64, bytes int) {
 			t.superseded = true
 		}
 	}
-	return taken, bytes
+	return taken, bytes, loaded
 }
 
 func (q *queue) finish(n uint64) {
@@ -243,16 +260,19 @@ func (a *Applier) Start(disk *health.Disk) {
 	if a.busy {
 		return
 	}
-	if a.emptyDue(); len(a.queues[0].tasks)+len(a.queues[1].tasks) == 0 {
+	if !a.loop.Admission.LoopIsLate() {
+		a.emptyDue()
+	}
+	if len(a.queues[0].tasks)+len(a.queues[1].tasks) == 0 {
 		return
 	}
-	taken, bytes := a.next()
+	taken, bytes, loaded := a.next()
 	a.busy = true
 	disk.Applying(a.loop.Now.Mono)
 	batch := a.batch
 	a.loop.Work(loop.ApplyLane, func() error { return a.commit(batch) }, func() {
 		clear(batch)
-		a.busy, a.Bytes = false, a.Bytes-bytes
+		a.busy, a.Bytes, a.loading = false, a.Bytes-bytes, a.loading-loaded
 		disk.Applying(0)
 		a.Committed(a.Writer.Stops)
 		for space := range a.queues {
@@ -264,7 +284,11 @@ func (a *Applier) Start(disk *health.Disk) {
 
 // commit runs on a worker. It answers the writes itself, to save them a turn.
 func (a *Applier) commit(tasks []Task) error {
-	if err := a.Writer.write(tasks); err != nil {
+	err := readBack(tasks)
+	if err == nil {
+		err = a.Writer.write(tasks)
+	}
+	if err != nil {
 		for i := range tasks {
 			tasks[i].abandon(err)
 		}

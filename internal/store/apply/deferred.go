@@ -2,6 +2,7 @@ package apply
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"tallybrook.example/leasekeeper/api"
@@ -24,6 +25,8 @@ const (
 	// MaxDeferredPerRange is what one range's new holder may have to apply first, and what a
 	// holder's write may wait behind. It takes a few milliseconds.
 	MaxDeferredPerRange = 1 << 20
+	// maxTurnBytes is the most that one queue gives in its turn. Only a node that is behind has longer ones.
+	maxTurnBytes = 2 * MaxDeferredPerRange
 	// drainStep is the least that is taken off the queues when they are full.
 	drainStep = 256 << 10
 	// SweepTicks is the longest that one pass over the queues takes.
@@ -46,7 +49,8 @@ type DeferredQueue struct {
 
 // DeferredQueues lists every queue that is in use, and some that have been emptied.
 type DeferredQueues struct {
-	Bytes int
+	// Bytes counts their writes, and spilled those of them that are only in the log.
+	Bytes, spilled int
 	// Sweep is the rest of the present pass, in key order. later waits for the next.
 	Sweep, later []*DeferredQueue
 	// spare has empty queues that are in neither list.
@@ -55,8 +59,9 @@ type DeferredQueues struct {
 	perTick int
 	// owed is how many queues the pass is behind that pace.
 	owed int
-	// oversize lists the owners of the queues that have passed MaxDeferredPerRange.
-	oversize []*Cursor
+	// oversize lists the owners of the queues that have passed MaxDeferredPerRange. They take turns with the pass.
+	oversize     []*Cursor
+	oversizeNext bool
 }
 
 // Overdue returns the bytes that are deferred only because the applier has had no room for them.
@@ -81,7 +86,12 @@ func (c *Cursor) Defer(t Task, before *replica.State) {
 		c.DeferredQueue.owner, c.DeferredQueue.start, c.DeferredQueue.before = c, before.Desc.Span.Start, *before
 		all.later = append(all.later, c.DeferredQueue)
 	}
-	c.DeferredQueue.Tasks = append(c.DeferredQueue.Tasks, t)
+	if c.applier.spills() {
+		c.DeferredQueue.spill(&t)
+		all.spilled += t.size()
+	} else {
+		c.DeferredQueue.Tasks = append(c.DeferredQueue.Tasks, t)
+	}
 	c.DeferredQueue.bytes += t.size()
 	all.Bytes += t.size()
 	if size := c.DeferredQueue.bytes; size > MaxDeferredPerRange && size-t.size() <= MaxDeferredPerRange {
@@ -94,14 +104,16 @@ func (a *Applier) emptyDue() {
 	all := &a.DeferredQueues
 	full := all.Overdue() > 0
 	for len(a.queues[api.Space_SPACE_USER].tasks) < maxCommitTasks && a.Bytes < MaxCommitBytes {
-		switch {
-		case all.owed > 0:
-			all.owed--
-			all.emptyNext()
-		case len(all.oversize) > 0:
-			all.oversize[0].ApplyDeferred()
+		due := all.owed > 0 || full && all.Bytes > maxDeferredBytes-drainStep
+		switch all.oversizeNext = !all.oversizeNext; {
+		case len(all.oversize) > 0 && (all.oversizeNext || !due):
+			c := all.oversize[0]
 			all.oversize = slices.Delete(all.oversize, 0, 1)
-		case full && all.Bytes > maxDeferredBytes-drainStep:
+			if c.applySome(maxTurnBytes); c.DeferredQueue != nil && c.DeferredQueue.bytes > MaxDeferredPerRange {
+				all.oversize = append(all.oversize, c)
+			}
+		case due:
+			all.owed = max(all.owed-1, 0)
 			all.emptyNext()
 		default:
 			return
@@ -110,15 +122,31 @@ func (a *Applier) emptyDue() {
 }
 
 // ApplyDeferred gives the applier whatever the replica has put off.
-func (c *Cursor) ApplyDeferred() {
-	queue := c.DeferredQueue
+func (c *Cursor) ApplyDeferred() { c.applySome(math.MaxInt) }
+
+// applySome gives the applier the first of those writes, until it has about so many bytes.
+func (c *Cursor) applySome(limit int) {
+	a, queue := c.applier, c.DeferredQueue
 	if queue == nil {
 		return
 	}
-	for i := range queue.Tasks {
-		c.Submit(&queue.Tasks[i])
+	n, size := 0, 0
+	for ; n < len(queue.Tasks) && size < limit; n++ {
+		t := &queue.Tasks[n]
+		if size += t.size(); t.spilled != nil {
+			a.planLoad(t)
+		}
+		if c.Submit(t); t.spilled != nil {
+			a.lastLoad = c.Ticket
+		}
 	}
-	c.applier.DeferredQueues.Bytes -= queue.bytes
+	a.DeferredQueues.Bytes -= size
+	if n < len(queue.Tasks) {
+		queue.before, queue.bytes = queue.Tasks[n-1].State, queue.bytes-size
+		clear(queue.Tasks[:n])
+		queue.Tasks = queue.Tasks[n:]
+		return
+	}
 	clear(queue.Tasks)
 	*queue, c.DeferredQueue = DeferredQueue{start: queue.start, Tasks: queue.Tasks[:0]}, nil
 	if cap(queue.Tasks) > maxSpareTasks {
@@ -151,11 +179,14 @@ func (all *DeferredQueues) emptyNext() {
 		return
 	}
 	all.prefetchSweep()
-	if c := all.Sweep[0].owner; c != nil {
-		c.ApplyDeferred()
+	queue := all.Sweep[0]
+	if queue.owner != nil {
+		queue.owner.applySome(maxTurnBytes)
 	}
-	if len(all.spare) < maxSpareQueues {
-		all.spare = append(all.spare, all.Sweep[0])
+	if queue.owner != nil {
+		all.later = append(all.later, queue)
+	} else if len(all.spare) < maxSpareQueues {
+		all.spare = append(all.spare, queue)
 	}
 	all.Sweep[0], all.Sweep = nil, all.Sweep[1:]
 }

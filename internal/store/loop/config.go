@@ -101,6 +101,8 @@ type Retention struct {
 	// Growth is how much the log grows between checkpoints, and so about how much a
 	// restart has to apply again.
 	Growth LogSize
+	// Deferred is how many bytes of the writes that it has yet to apply as a follower are also kept in memory. Zero is 16 MiB.
+	Deferred int
 	// Age is how long an entry stays on the disk, unless Extended applies. Zero is as long as the history's default.
 	Age     time.Duration
 	Segment raftlog.Options

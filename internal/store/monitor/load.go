@@ -38,12 +38,8 @@ func New(l *loop.Loop, peers *peer.Set, server *serve.Server, applier *apply.App
 	return &Service{loop: l, peers: peers, server: server, applier: applier, replicas: set, lifecycle: life, repairer: repairer}
 }
 
-const (
-	// A round that ends starvedRound late had more work than longer rounds can save.
-	starvedRound = 20 * time.Millisecond
-	// With more threads than cores the loop can be on time while its applier waits this long.
-	starvedApplier = 300 * time.Millisecond
-)
+// With more threads than cores the loop can be on time while its applier waits for starvedApplier.
+const starvedApplier = 300 * time.Millisecond
 
 // EndRound follows a round that ended late by so much. The next begins within idle.
 func (s *Service) EndRound(late, idle time.Duration) {
@@ -53,15 +49,28 @@ func (s *Service) EndRound(late, idle time.Duration) {
 	// which holding reads back would not help.
 	short := s.loop.ShortOfCPU()
 	queued := short && s.applier.Wait(now) > starvedApplier
-	s.loop.Admission.EndRound(admission.Round{Ended: now, Next: idle + s.loop.Pulse.Round, KeptUp: late <= starvedRound && !queued, ShortOfCPU: short})
+	s.loop.Admission.EndRound(admission.Round{Ended: now, Next: idle + s.loop.Pulse.Round, KeptUp: late <= admission.LateRound && !queued, ShortOfCPU: short})
 }
 
-// Backlog returns the bytes that wait to be synced or applied.
-func (s *Service) Backlog() int { return s.loop.Log.Buffered() + s.applier.Backlog() }
+// Backlog has the bytes that wait to be synced or applied. A full disk has no room for arrears.
+func (s *Service) Backlog() admission.Backlog {
+	b := admission.Backlog{Bytes: s.loop.Log.Buffered() + s.applier.Backlog()}
+	if !s.peers.Self.DiskFull {
+		b.Arrears = s.applier.Arrears()
+	}
+	return b
+}
+
+// A node that is short of CPU still logs promptly enough until its links have strainedLag.
+const strainedLag = 5 * peer.StormLag
 
 // Strain is the greater of what the node's backlog and its want of CPU show.
 func (s *Service) Strain() health.Strain {
-	return max(admission.Backlog{Bytes: s.Backlog()}.Strain(), s.loop.Admission.Starvation(s.loop.Now.Mono))
+	starvation := s.loop.Admission.Starvation(s.loop.Now.Mono)
+	if s.peers.Self.Lag.Latest < strainedLag {
+		starvation = min(starvation, health.Lagging)
+	}
+	return max(s.Backlog().Strain(), starvation)
 }
 
 // ReportBacklog runs in each turn.
@@ -74,9 +83,9 @@ func (s *Service) ReportBacklog() {
 			}
 		}
 	}
-	s.loop.Admission.SetBacklog(admission.Backlog{
-		Bytes: s.Backlog(), Deferred: s.applier.DeferredQueues.Overdue(), Age: s.applier.Wait(s.loop.Now.Mono), PeersBusy: busy > 0 && 2*busy >= live,
-	})
+	b := s.Backlog()
+	b.Age, b.PeersBusy = s.applier.Wait(s.loop.Now.Mono), busy > 0 && 2*busy >= live
+	s.loop.Admission.SetBacklog(b)
 }
 
 // Measure runs on each tick, before the node judges its own health.

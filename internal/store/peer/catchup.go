@@ -61,7 +61,7 @@ func (l *Link) TakesOldEntries(senders int, now clock.Mono) bool {
 	w := &l.CatchUp
 	window := min(max(firstCatchUps/max(senders, 1), minCatchUpWindow)+w.extra, maxCatchUpWindow)
 	return l.TakesPings() && !l.Resting(now) && w.sent.flying+w.Reading < window &&
-		(l.Latest.Strain < health.Busy || l.Latest.Strain < health.Strained && now >= w.ResumesAt)
+		(l.Latest.Strain < health.Busy || l.Latest.Strain == health.Busy && now >= w.ResumesAt)
 }
 
 // AwaitsPings reports whether the node has just come back to a peer that has leases, and says that it is behind.

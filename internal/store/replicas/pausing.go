@@ -11,8 +11,11 @@ import (
 // pauses reports whether a holder sends no entries to the follower at the other end of link, because that
 // node cannot keep up and the range has a quorum without it. Its CPU is then left for its own clients,
 // and for the ranges that need it. It is caught up later, at its own pace, like a node that was away.
+//
+// One that only lags and holds no lease goes on logging, since the range may come to need it at any moment.
 func (r *Followers) pauses(link *peer.Link) bool {
-	return link.Latest.Strain >= health.Strained && r.hasQuorumWithin(health.Busy)
+	h := &link.Latest
+	return (h.Strain == health.Strained || h.Strain == health.Lagging && h.Work.Leases > 0) && r.hasQuorumWithin(h.Strain-1)
 }
 
 // hasQuorumWithin reports whether a leader can do without the followers that are quiet, lack entries, or

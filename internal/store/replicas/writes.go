@@ -126,12 +126,23 @@ func (s *Set) ProposeWrites(writes []*serve.Evaluated) {
 	})
 }
 
-// majorityTakes reports whether enough followers keep up, and have room if the write grows.
+// majorityTakes reports whether a majority can log a write, and has room if it grows. Most of the voters that are heard must keep up
+// with applying too. That holds a flood back, while one slow survivor of a region's loss only falls into arrears.
 func (r *Leadership) majorityTakes(grows bool) bool {
-	return r.State.Desc.Majority(func(member ranges.Replica) bool {
+	margin := 0
+	logged := r.State.Desc.Majority(func(member ranges.Replica) bool {
 		l := r.set.Peers.Link(member.Node)
-		return l == nil || l.Latest.Strain < health.Strained && l.Condition() != health.Silent && (!grows || l.Latest.Flags&health.Full == 0)
+		switch {
+		case l != nil && l.Condition() == health.Silent:
+			return false
+		case l == nil || l.Latest.Strain < health.Lagging:
+			margin++
+		default:
+			margin--
+		}
+		return l == nil || l.Latest.Strain < health.Strained && (!grows || l.Latest.Flags&health.Full == 0)
 	})
+	return logged && margin > 0
 }
 
 // needsFullDisk reports whether the voters that are heard are a majority only with one that is below its reserve.

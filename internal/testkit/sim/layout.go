@@ -48,9 +48,13 @@ func (l layout) retention() loop.Retention {
 	size := func(entries int) loop.LogSize { return loop.LogSize{Bytes: 1 << 20, Entries: entries} }
 	return loop.Retention{
 		Usual: size(l.logEntries), Extended: size(2 * l.logEntries), Growth: size(l.logEntries),
-		Segment: raftlog.Options{SegmentBytes: 32 << 10, SegmentEntries: l.logEntries / 2},
+		Deferred: l.deferredBytes(),
+		Segment:  raftlog.Options{SegmentBytes: 32 << 10, SegmentEntries: l.logEntries / 2},
 	}
 }
+
+// deferredBytes has the followers of most clusters read nearly every write back from their logs.
+func (l layout) deferredBytes() int { return l.machines % 3 * 100 }
 
 // found bootstraps a cluster and starts it.
 func (w *world) found(l layout) {
