@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -64,6 +65,7 @@ type node struct {
 	port    net.Listener // a second handle, which outlives the server
 	server  *grpc.Server
 	router  *router.Router
+	slow    atomic.Bool
 
 	// Guarded by the cluster's lock.
 	stalled   bool
@@ -105,7 +107,7 @@ func (n *node) listen() {
 	n.port = must(net.FileListener(file))
 	n.cluster.ports = append(n.cluster.ports, n.port)
 	n.server = rpc.NewServer(nil, grpc.WaitForHandlers(true))
-	kv := server.New(server.Config{Cluster: n.cluster.id, Store: n, Router: n.router, Locate: n.locate})
+	kv := server.New(server.Config{Cluster: n.cluster.id, Store: n, Router: n.router, Locate: n.locate, Slow: n.slow.Load})
 	api.RegisterKVServer(n.server, kv)
 	api.RegisterFeedServer(n.server, oneChange{})
 	n.cluster.change(func() { n.addr = listener.Addr().String() })

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,6 +27,9 @@ type Client struct {
 	// open and openCallers are its parts of the counts in windows.
 	open, openCallers int
 	answers           Recent
+	// slowWrites counts what those have earned beyond one answer each, and extraWindow is a caller's part of it.
+	slowWrites  Recent
+	extraWindow atomic.Int64
 
 	flows                [classes]flow
 	callers              callers
@@ -52,6 +56,7 @@ func (cl *Client) Add(t *Ticket, job Job, req *api.Request, now clock.Mono) *Ref
 	*t = Ticket{client: cl, job: job, class: classify(req, size), size: int64(size + requestOverhead)}
 	if !req.Background && req.Space == api.Space_SPACE_USER {
 		t.times = times{arrived: now, sender: time.Duration(req.WaitedMillis) * time.Millisecond}
+		t.times.earlier = slices.Clone(req.Earlier[max(len(req.Earlier)-LongestTrail, 0):])
 	}
 	c := cl.controller
 	c.mu.Lock()

@@ -1,8 +1,10 @@
 package admission
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -15,6 +17,8 @@ const (
 	slowAfter = 250 * time.Millisecond
 	// slowLogEvery bounds the log of slow requests to one line a second for each stage.
 	slowLogEvery = time.Second
+	// LongestTrail is how many of a request's earlier attempts the log shows.
+	LongestTrail = 8
 )
 
 // stage is one part of a request's time.
@@ -43,6 +47,20 @@ type times struct {
 	limit   Limit
 	code    api.Code
 	rangeID uint64
+	earlier []*api.Attempt
+}
+
+// trail describes the earlier attempts, as in "node 4 no answer 0-93ms, node 17 CODE_NOT_HOLDER 93-125ms".
+func (t *times) trail() string {
+	attempts := make([]string, len(t.earlier))
+	for i, a := range t.earlier {
+		outcome := "no answer"
+		if a.Code != 0 {
+			outcome = a.Code.String()
+		}
+		attempts[i] = fmt.Sprintf("node %d %s %d-%dms", a.NodeId, outcome, a.SentMillis, a.EndedMillis)
+	}
+	return strings.Join(attempts, ", ")
 }
 
 // slowRequests sums up the slow requests that spent the most time in one stage, and describes the slowest.
@@ -111,6 +129,6 @@ func (c *Controller) LogSlowRequests(log *slog.Logger, now clock.Mono) {
 			outcome = s.times.code.String()
 		}
 		log.Info("slow requests", append(fields, "limit", s.times.limit, "class", s.class, "range", s.times.rangeID,
-			"outcome", outcome, "unanswered", s.unanswered, "unsent_bytes", s.unread)...)
+			"outcome", outcome, "unanswered", s.unanswered, "unsent_bytes", s.unread, "earlier", s.times.trail())...)
 	}
 }

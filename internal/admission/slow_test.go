@@ -24,7 +24,7 @@ func (n node) slowLines() string {
 func TestASlowRequestIsLoggedWithEachStageAndItsLimit(t *testing.T) {
 	n := newNode(t, 0)
 	req := put(100)
-	req.WaitedMillis = 60
+	req.WaitedMillis, req.Earlier = 60, []*api.Attempt{{NodeId: 4, EndedMillis: 20}, {NodeId: 5, Code: api.Code_CODE_NOT_HOLDER, SentMillis: 20, EndedMillis: 55}}
 	n.SetBacklog(Backlog{Bytes: maxHolderBacklog + 1})
 	n.add(n.NewClient(nil), "p", req, 1)
 	n.pass(400 * time.Millisecond)
@@ -40,8 +40,9 @@ func TestASlowRequestIsLoggedWithEachStageAndItsLimit(t *testing.T) {
 	job.Finish(0)
 
 	const want = "mostly=queue count=1 slowest=590ms sender=60ms queue=400ms parked=100ms running=30ms limit=backlog class=write range=7 outcome=OK"
-	if got := n.slowLines(); !strings.Contains(got, want) {
-		t.Errorf("logged %q, want %q", got, want)
+	const trail = `earlier="node 4 no answer 0-20ms, node 5 CODE_NOT_HOLDER 20-55ms"`
+	if got := n.slowLines(); !strings.Contains(got, want) || !strings.Contains(got, trail) {
+		t.Errorf("logged %q, want %q and %q", got, want, trail)
 	}
 }
 

@@ -211,12 +211,9 @@ func (t *Ticket) finish(cost int64) {
 	t.caller.held[t.class] -= t.size
 	now := c.gate.roundAt // which is recent enough, and saves reading the clock
 	c.slow.note(t, now)
-	if t.standing == open {
-		c.windows.answers.Add(1, max(now, t.since))
-	}
+	t.earn(max(now, t.since))
 	t.stand(uncounted, now)
 	cl.callers.leave(t.caller)
-	cl.answers.Add(1, max(now, t.since))
 	if t.window > 0 {
 		// A write that was refused or redirected says nothing of how long replication takes.
 		if t.ran && t.class == longWrite {

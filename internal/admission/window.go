@@ -15,6 +15,9 @@ import (
 //
 // A distant caller adds the answers of one round trip, since that many are only on their way.
 //
+// A write that waits long for a slow follower counts as several answers, by twice its time from leaving the queue. Or the window would hold a caller
+// below its own rate for as long as that lasted. The node tells those as part of the spare window, unless it has had a long queue itself.
+//
 // A parked request takes no room, since it waits for something other than this node's work.
 const (
 	// WindowTime is above the longest round trip that the defaults allow for, or replication alone
@@ -22,6 +25,8 @@ const (
 	WindowTime = 200 * time.Millisecond
 	// SpareWindow lets a caller that has been quiet send a burst.
 	SpareWindow = 512
+	// longestCredited bounds that time, since a window that followed a flood's would grow for ever.
+	longestCredited = 600 * time.Millisecond
 	// For waryFor after it has had a long queue, a node counts no request as earned. Its callers may all have
 	// backlogs, and each would take the whole of SpareWindow before it heard that the others had.
 	waryFor = 2 * time.Second
@@ -102,10 +107,30 @@ func (t *Ticket) count(n int) {
 	}
 }
 
+func (w *windows) wary(now clock.Mono) bool {
+	return w.delayedAt != 0 && now.Sub(w.delayedAt) <= waryFor
+}
+
+// earn counts the answer to a request that is being finished.
+func (t *Ticket) earn(now clock.Mono) {
+	cl, w, extra := t.client, &t.client.controller.windows, 0.0
+	if t.ran && t.class.writes() && !w.wary(now) {
+		extra = max(2*float64(min(now.Sub(t.since), longestCredited))/float64(WindowTime)-1, 0)
+	}
+	if t.standing == open {
+		w.answers.Add(1+extra, now)
+	}
+	cl.answers.Add(1+extra, now)
+	if extra > 0 || cl.extraWindow.Load() > 0 {
+		cl.slowWrites.Add(extra, now)
+		cl.extraWindow.Store(int64(cl.slowWrites.Count(now)) / int64(max(cl.openCallers, 1)))
+	}
+}
+
 // review follows a change in the open requests.
 func (w *windows) review(now clock.Mono) {
 	unearned := int64(w.open)
-	if w.delayedAt == 0 || now.Sub(w.delayedAt) > waryFor {
+	if !w.wary(now) {
 		unearned = max(unearned-int64(w.answers.Count(now)), 0)
 	}
 	if unearned == w.unearned.Load() {
@@ -123,7 +148,7 @@ func (w *windows) review(now clock.Mono) {
 func (cl *Client) Window() (spare, parked uint32) {
 	count := cl.parked.Load()
 	cl.toldParked.Store(count)
-	return uint32(cl.controller.windows.spare()), uint32(count)
+	return uint32(cl.controller.windows.spare() + int(cl.extraWindow.Load())), uint32(count)
 }
 
 // WindowGrew reports whether so many requests have been parked since the last call to Window

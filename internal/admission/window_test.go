@@ -140,3 +140,32 @@ func TestALongQueueNarrowsTheSpareWindowOnlyForAWhile(t *testing.T) {
 		t.Errorf("the spare window is %d, and then %d", soon, later)
 	}
 }
+
+func TestSlowWritesWidenTheirCallersWindow(t *testing.T) {
+	const writes = 100
+	for _, c := range []struct {
+		name            string
+		queued, running time.Duration
+		extra           uint32
+	}{
+		{"the usual write", 0, WindowTime / 2, 0},
+		{"one that waits for a slow follower", 0, 2 * WindowTime, 3 * writes},
+		{"one that waits for as long as in a flood", 0, 10 * WindowTime, 5 * writes},
+		{"at a node that has a long queue itself", WindowTime, 2 * WindowTime, 0},
+	} {
+		n := newNode(t, 0)
+		cl, other := n.NewClient(nil), n.NewClient(nil)
+		n.add(cl, "", post, writes)
+		n.pass(c.queued)
+		jobs := n.start()
+		n.pass(c.running)
+		for _, j := range jobs {
+			j.Ran(0, 0)
+			j.Finish(0)
+		}
+		spare, _ := cl.Window()
+		if others, _ := other.Window(); spare != SpareWindow+c.extra || others != SpareWindow {
+			t.Errorf("%s: spare windows of %d and %d, want %d more for the first", c.name, spare, others, c.extra)
+		}
+	}
+}

@@ -89,12 +89,12 @@ func (m *member) addresses() (addrs []string) {
 func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	s := m.transport.NewServers(m.store)
 	forUsers := server.New(server.Config{
-		Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.Server.SampleClock, Timeout: m.store.Peers.Heartbeats.Timeout,
+		Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.Server.SampleClock, Timeout: m.store.Peers.Heartbeats.Timeout, Slow: m.store.Peers.Published.Slow.Load,
 		Router: m.router, Locate: m.directory.Locate, Closed: m.closed,
 		Guard: m.guard, Signer: m.signer(), Version: m.version,
 	})
 	forNodes := server.New(server.Config{
-		Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.Server.SampleClock, Timeout: m.store.Peers.Heartbeats.Timeout,
+		Cluster: m.id.Cluster, Store: m.sampled(), SampleClock: m.store.Server.SampleClock, Timeout: m.store.Peers.Heartbeats.Timeout, Slow: m.store.Peers.Published.Slow.Load,
 		Router: m.router, Locate: m.directory.Known,
 		System: true, Version: m.version,
 	})

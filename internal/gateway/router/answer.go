@@ -94,6 +94,7 @@ func (r *Router) served(a *attempt, resp *api.Response, now clock.Mono) {
 func (r *Router) refused(a *attempt, refusal *api.Error, now clock.Mono) {
 	c, node := a.call, a.dest.node
 	c.fault = fault{code: api.Code_CODE_UNAVAILABLE, message: refusal.Message, node: node}
+	a.noteEnd(refusal.Code, now)
 	switch refusal.Code {
 	case api.Code_CODE_OVERLOADED:
 		c.fault.code, c.fault.retryAfterMillis = refusal.Code, refusal.RetryAfterMillis
@@ -103,6 +104,13 @@ func (r *Router) refused(a *attempt, refusal *api.Error, now clock.Mono) {
 		}
 		if a.req.Forward {
 			c.noteTried(node) // it may be the detour that is full, and not the holder
+		}
+		if holder := ranges.NodeID(refusal.Holder); holder != 0 && holder != node && !r.destination(holder).suspect {
+			// The request will wait its turn in our own window there, which takes no pause.
+			c.redirect = holder
+			r.reroute(a, refusal, now)
+			r.retry(c, now)
+			return
 		}
 		r.backOff(c, now)
 	case api.Code_CODE_NOT_HOLDER, api.Code_CODE_WRONG_RANGE, api.Code_CODE_UNAVAILABLE, api.Code_CODE_OUTCOME_UNKNOWN:

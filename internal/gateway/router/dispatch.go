@@ -85,6 +85,9 @@ func (r *Router) dispatchHop(c *call, now clock.Mono) {
 	if c.redirect != 0 {
 		if holder := r.destination(c.redirect); r.heard(holder, now) && c.mayTry(holder, now) {
 			dest = holder
+		} else if !r.cfg.Store.Working() {
+			r.refuse(c, api.Code_CODE_UNAVAILABLE, "neither this node nor the holder that it knows of can serve the range")
+			return
 		} else {
 			c.redirect, c.wake = 0, now.Add(r.jitter(c.longestPause(now)))
 			return
@@ -125,6 +128,7 @@ func (r *Router) detour(c *call, rt routes.Entry, holder ranges.NodeID, now cloc
 		rank := []int{
 			penalty(!r.heard(dest, now)),
 			slices.Index(c.tried, node),
+			penalty(dest.slow()),
 			penalty(node == holder || (dest.back > lost && now.Sub(dest.back) < settling)),
 			penalty(node != preferred),
 			penalty(node == r.cfg.Node),

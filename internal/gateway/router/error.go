@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 )
 
 // ErrClosed is the Cause of the requests that Close cuts short or refuses.
@@ -22,6 +23,8 @@ type Error struct {
 	// IDUnixMilli and RetryAfterMillis are as in api.Error.
 	IDUnixMilli      int64
 	RetryAfterMillis uint32
+	// Holder is set if a node had no room to pass the request on to that one.
+	Holder ranges.NodeID
 	// Timestamp is as in api.Response. An error that depends on the data shows writes too.
 	Timestamp int64
 	// Cause is the context's error or ErrClosed, if one of them ended the request.
@@ -43,7 +46,7 @@ func (e *Error) Unwrap() error { return e.Cause }
 
 // Proto returns e as it is sent.
 func (e *Error) Proto() *api.Error {
-	return &api.Error{Code: e.Code, Message: e.Error(), Op: e.Op, Part: e.Part, IdUnixMilli: e.IDUnixMilli, RetryAfterMillis: e.RetryAfterMillis}
+	return &api.Error{Code: e.Code, Message: e.Error(), Op: e.Op, Part: e.Part, IdUnixMilli: e.IDUnixMilli, RetryAfterMillis: e.RetryAfterMillis, Holder: uint32(e.Holder)}
 }
 
 // Response returns the response that passes e on.

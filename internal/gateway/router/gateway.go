@@ -86,15 +86,15 @@ func (r *Router) dispatchUnrouted(c *call, now clock.Mono) {
 // gateway returns the node to send c through, or nil. A suspect is chosen only if they all are.
 func (r *Router) gateway(c *call, now clock.Mono) *destination {
 	g := &r.gateways
-	rank := func(dest *destination) [3]int {
-		return [3]int{penalty(!r.heard(dest, now)), slices.Index(c.tried, dest.node) + 1, penalty(dest.region != g.region)}
+	rank := func(dest *destination) [4]int {
+		return [4]int{penalty(!r.heard(dest, now)), slices.Index(c.tried, dest.node) + 1, penalty(dest.region != g.region), penalty(dest.slow())}
 	}
-	if dest := g.current; dest != nil && c.mayTry(dest, now) && rank(dest) == [3]int{} {
+	if dest := g.current; dest != nil && c.mayTry(dest, now) && rank(dest) == [4]int{} {
 		return dest
 	}
 	var best *destination
-	var bestRank [3]int
-	for i, first := 0, randomBelow(r, len(g.all)+1); i < len(g.all) && (best == nil || bestRank != [3]int{}); i++ {
+	var bestRank [4]int
+	for i, first := 0, randomBelow(r, len(g.all)+1); i < len(g.all) && (best == nil || bestRank != [4]int{}); i++ {
 		dest := g.all[(first+i)%len(g.all)]
 		if !c.mayTry(dest, now) {
 			continue
@@ -125,7 +125,7 @@ func (r *Router) standIn(c *call, holder *destination, now clock.Mono) *destinat
 	}
 	d.requests++
 	neighbour := r.gateways.connected[holder.region]
-	if d.requests >= connectAfter || neighbour == nil || !neighbour.open || neighbour.suspect {
+	if d.requests >= connectAfter || neighbour == nil || !neighbour.open || neighbour.suspect || neighbour.slow() {
 		return nil
 	}
 	return neighbour

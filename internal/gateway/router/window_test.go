@@ -195,7 +195,7 @@ func TestEachCallerOfANodeHasItsOwnWindow(t *testing.T) {
 			n.router.Forward(context.Background(), req, &api.Error{Holder: 1}, n.noteFailure(req))
 		}
 		sent := n.expect("with one caller's window full", "a1", "a2", "b1")
-		time.Sleep(relayWait + sweepEvery)
+		time.Sleep((&call{}).relayWait() + sweepEvery)
 		n.expectOverloaded("a3")
 
 		n.answer(nil, sent...)

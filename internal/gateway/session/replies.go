@@ -146,7 +146,7 @@ func (s *Session) take(working bool, frame *api.Responses) (*api.Responses, erro
 	s.keepalives.lastFrame = monotonic()
 	*frame = api.Responses{Stalled: !working, Responses: s.replies.nextFrame(frame.Responses), Clock: s.sample, UnixMilli: now.UnixMilli()}
 	frame.SpareWindow, frame.Parked = s.client.Window()
-	frame.TimeoutMillis = TimeoutMillis(s.timeout())
+	frame.TimeoutMillis, frame.Slow = TimeoutMillis(s.timeout()), s.cfg.Slow != nil && s.cfg.Slow()
 	s.sample = nil
 	return frame, nil
 }

@@ -49,6 +49,8 @@ type Published struct {
 	syncingSince, syncAllowance atomic.Int64
 	// hearsPeer means that in the loop's last turn some peer had been heard within workingPeer.
 	hearsPeer atomic.Bool
+	// Slow means that the node is slower than its peers, or behind with its work.
+	Slow atomic.Bool
 	// Unable is that of the node's latest status.
 	Unable           atomic.Bool
 	HeartbeatsWanted chan struct{}

@@ -97,6 +97,7 @@ func (s *stream) flush() {
 	session.next, session.flushing = new(api.Responses), false
 	frame.Stalled, frame.UnixMilli = !s.server.store.Server.Working(), s.server.store.Server.Now().UnixMilli()
 	frame.SpareWindow, frame.Parked = session.connection.Window()
+	frame.Slow = s.server.store.Peers.Published.Slow.Load()
 	frame.TimeoutMillis = serving.TimeoutMillis(s.server.store.Peers.Heartbeats.Timeout())
 	frame.Parked += session.forwarded
 	if limit := s.routing.window; limit != 0 {
