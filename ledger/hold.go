@@ -48,7 +48,7 @@ const (
 	HoldOpen     HoldState = account.WordOpen
 	HoldCaptured HoldState = account.WordCaptured
 	HoldVoided   HoldState = "voided"
-	HoldExpired  HoldState = "expired"
+	HoldExpired  HoldState = account.WordExpired
 )
 
 // HoldReceipt is the result of placing or changing a hold.
@@ -119,7 +119,7 @@ func (l *Ledger) repeatHold(ctx context.Context, m Merchant, h Hold, kv *client.
 	case record.content == holdDigest(0, HoldCaptured):
 		return HoldReceipt{State: HoldCaptured, Repeat: true}, nil // A recovery lost the hold, and its capture was repeated first.
 	case record.content == holdDigest(0, HoldVoided), record.content == holdDigest(0, HoldExpired):
-		// A restore of part of the account lost the first answer, and left the end.
+		// A restore of part of the account lost the first answer and left the end, or a capture of a part was repeated first.
 	case record.content != holdDigest(h.Amount, HoldOpen):
 		return HoldReceipt{}, errOtherHold
 	}

@@ -158,20 +158,26 @@ func TestAHoldThatChangesAsItIsBeingEndedLosesNoMoney(t *testing.T) {
 	}
 }
 
-func TestALostCaptureThatKeptItsHoldOpenIsMendedBeforeOrAfterTheLast(t *testing.T) {
+func TestLostCapturesOfOneHoldAreMendedInAnyOrder(t *testing.T) {
 	for _, ids := range [][]string{{"part", "last"}, {"last", "part"}} {
-		eachWay(t, func(t *testing.T, w *twin) {
-			w.hold(t, "h", 500, time.Hour)
-			captures := map[string]func(context.Context, Merchant, string, Transfer) ([]Receipt, error){"part": w.books.CapturePart, "last": w.books.Capture}
-			lose := w.savepoint(t, buyer.String())
-			for i, id := range append([]string{"part", "last"}, ids...) {
-				if check(t, errorOf(captures[id](t.Context(), buyer, "h", payment(id, 200)))); i == 1 {
-					lose()
+		for _, kept := range []string{"nothing", "the hold", "its raise"} {
+			eachWay(t, func(t *testing.T, w *twin) {
+				losses := map[string]func(){"nothing": w.savepoint(t, buyer.String())}
+				w.hold(t, "h", 100, time.Hour)
+				losses["the hold"] = w.savepoint(t, buyer.String())
+				check(t, errorOf(w.books.AdjustHold(t.Context(), buyer, Adjustment{ID: "up", Hold: "h", Amount: 500})))
+				losses["its raise"] = w.savepoint(t, buyer.String())
+				captures := map[string]func(context.Context, Merchant, string, Transfer) ([]Receipt, error){"part": w.books.CapturePart, "last": w.books.Capture}
+				for i, id := range append([]string{"part", "last"}, ids...) {
+					if check(t, errorOf(captures[id](t.Context(), buyer, "h", payment(id, 200)))); i == 1 {
+						losses[kept]()
+					}
 				}
-			}
-			if a, err := w.books.Account(t.Context(), buyer); err != nil || a.Balance != 600 || a.Held != 0 {
-				t.Errorf("in the order %v, the account is %+v, %v", ids, a, err)
-			}
-		})
+				w.hold(t, "h", 100, time.Hour)
+				if a, err := w.books.Account(t.Context(), buyer); err != nil || a.Balance != 600 || a.Held != 0 {
+					t.Errorf("with %s kept, and in the order %v, the account is %+v, %v", kept, ids, a, err)
+				}
+			})
+		}
 	}
 }

@@ -81,8 +81,6 @@ func (s *settlement) checkMendable(ctx context.Context, g *leg) (bool, error) {
 		return false, err
 	case g.capturing != nil && g.capturing.amount == 0:
 		return s.l.traceHold(ctx, g, s.order.keepOpen)
-	case g.capturing != nil && g.Amount < -g.capturing.amount:
-		return false, g.lost(fmt.Sprintf("hold %q has only %d left. Raise the hold, and repeat the capture", g.capturing.id, g.capturing.amount))
 	}
 	g.trace = api.HoldTrace_HOLD_TRACE_OPEN
 	return true, nil

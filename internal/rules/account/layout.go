@@ -168,6 +168,7 @@ const (
 	WordOpen     = "open"
 	WordCaptured = "captured"
 	WordDeclined = "declined"
+	WordExpired  = "expired"
 )
 
 // Digest stands for a post's content in the record of its ID, so that a repeat

@@ -133,8 +133,9 @@ func (b *book) findHold(leg *api.LegOp, terms *api.LegTerms) (bool, error) {
 		changed, err = b.anyExists(b.withID(IDs+HoldAnswerNote, leg.Hold))
 	default:
 		terms.Held, terms.ExpiresUnixMilli, err = b.openHold(leg.Hold)
+		// A recovery may have lost the raise that paid for a leg which mends.
 		// A capture already fails in the hold's last millisecond, which is over by its next attempt.
-		changed = !b.holding || terms.Held <= 0 || leg.Post.Amount < -terms.Held || terms.ExpiresUnixMilli <= b.at.UnixMilli
+		changed = !b.holding || terms.Held <= 0 || leg.Post.Amount < -terms.Held && !leg.Mends || terms.ExpiresUnixMilli <= b.at.UnixMilli
 	}
 	return !changed, err
 }
@@ -219,6 +220,10 @@ func (b *book) asJudged(n *newPost, terms *api.LegTerms) (bool, error) {
 
 // endHold keeps the leg's hold from paying the same money again, and returns how many notes that has taken.
 func (b *book) endHold(leg *api.LegOp, terms *api.LegTerms) (notes int64, err error) {
+	end := WordCaptured
+	if leg.Mends && leg.KeepOpen {
+		end = WordExpired // The hold's last capture may have yet to be mended, and would take the other word for a rival's.
+	}
 	switch rest := terms.GetHeld() - freed(leg, terms); {
 	case rest > 0:
 		return 0, b.storeHold(leg.Hold, terms.Held, rest, terms.ExpiresUnixMilli)
@@ -230,14 +235,14 @@ func (b *book) endHold(leg *api.LegOp, terms *api.LegTerms) (notes int64, err er
 			err = b.Delete(b.due(terms.ExpiresUnixMilli, leg.Hold))
 		}
 	case leg.HoldTrace == api.HoldTrace_HOLD_TRACE_NONE:
-		notes, err = 1, b.putNote(b.withID(IDs+HoldAnswerNote, leg.Hold), WordCaptured)
+		notes, err = 1, b.putNote(b.withID(IDs+HoldAnswerNote, leg.Hold), end)
 	default:
 		return 0, nil
 	}
 	if err != nil {
 		return 0, err
 	}
-	return notes + 1, b.putNote(b.withID(IDs+HoldEndNote, leg.Hold), WordCaptured)
+	return notes + 1, b.putNote(b.withID(IDs+HoldEndNote, leg.Hold), end)
 }
 
 // appendLegAmount appends the AMOUNT of a leg's entry and the start of its IDLENGTH. Both say more than their numbers,

@@ -29,7 +29,7 @@ import (
 type bug func(req *api.Request, legs []*api.Part, run func(*api.Request) *api.Response) *api.Response
 
 // oneRange returns a store with no replication.
-func oneRange(t *testing.T, planted bug) client.Requester {
+func oneRange(t *testing.T, planted bug) client.DoFunc {
 	engine, err := state.Open(state.Options{FS: vfs.NewMem(), Dir: "state", CacheBytes: 8 << 20})
 	if err != nil {
 		t.Fatal(err)
@@ -52,7 +52,7 @@ func oneRange(t *testing.T, planted bug) client.Requester {
 		}
 		return resp
 	}
-	return client.Through(func(_ context.Context, req *api.Request) (*api.Response, error) {
+	return func(_ context.Context, req *api.Request) (*api.Response, error) {
 		mu.Lock()
 		defer mu.Unlock()
 		legs := batch.TransactionOf(req.Batch).GetParts()
@@ -63,7 +63,7 @@ func oneRange(t *testing.T, planted bug) client.Requester {
 			return resp, nil
 		}
 		return run(req), nil
-	})
+	}
 }
 
 // inLegs plants a change in each leg of every transfer.
@@ -142,7 +142,7 @@ func TestTheJudgeCatchesPlantedBugs(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				kv := oneRange(t, c.planted)
+				kv := client.Through(oneRange(t, c.planted))
 				b, err := Start(t.Context(), Config{Merchants: 90, Regions: []string{"east", "west"}, Rate: 100, Seed: 1}, ledger.New(kv), ledger.New(kv))
 				if err != nil {
 					t.Fatal(err)

@@ -18,6 +18,8 @@ type call struct {
 	do   func(context.Context, Books) ([]ledger.Receipt, error)
 	// transfer has no legs unless the call moves money.
 	transfer ledger.Transfer
+	// reverses means that the call is a refund. mayBeTooLarge is for a capture that others may have left too little, which is no final answer.
+	reverses, mayBeTooLarge bool
 
 	// answered is when the first final answer came, or zero. That was refusal, or else receipts.
 	answered time.Time
@@ -69,7 +71,7 @@ func (b *Bank) succeeded(c *call) bool {
 }
 
 var (
-	refusals = []error{ledger.ErrDeclined, ledger.ErrHoldEnded}
+	refusals = []error{ledger.ErrDeclined, ledger.ErrHoldEnded, ledger.ErrExceedsOriginal, ledger.ErrConflict}
 	// failures are the errors that a fault may cause.
 	failures = []error{client.ErrOutcomeUnknown, client.ErrUnavailable, client.ErrOverloaded, client.ErrDiskFull, client.ErrAborted, context.DeadlineExceeded, context.Canceled}
 )
@@ -106,7 +108,8 @@ func (c *call) record(began time.Time, receipts []ledger.Receipt, err error) err
 		}
 	}
 	switch {
-	case err != nil && refusal == nil:
+	case c.mayBeTooLarge && errors.Is(err, ledger.ErrInvalid) && (c.answered.IsZero() || !c.answered.Before(began)):
+	case err != nil && refusal == nil, errors.Is(err, ledger.ErrConflict) && len(c.transfer.Refs) == 0:
 		return broken("%s: %v", c.name, err)
 	case posted > 0 && posted < len(receipts):
 		// A repeat mends such a transfer, so the books would not show it.

@@ -11,8 +11,9 @@ import (
 // customer does one piece of business.
 type customer struct {
 	*Bank
-	id   string
-	dice *rand.Rand
+	books []Books
+	id    string
+	dice  *rand.Rand
 }
 
 func (c *customer) upTo(d time.Duration) time.Duration {
@@ -62,7 +63,7 @@ func (c *customer) reserve(ctx context.Context, t ledger.Transfer) {
 		return
 	}
 	if c.dice.IntN(2) == 0 {
-		other := &customer{Bank: c.Bank, dice: rand.New(rand.NewPCG(c.dice.Uint64(), 0))}
+		other := &customer{Bank: c.Bank, books: c.books, dice: rand.New(rand.NewPCG(c.dice.Uint64(), 0))}
 		awaitVoid := c.scheduler.Go(func() { other.send(ctx, c.add(h.void)) })
 		defer awaitVoid()
 	}

@@ -35,7 +35,7 @@ func (b *Bank) Settle(ctx context.Context, kv client.Requester, books Books) err
 	if err = cmp.Or(b.wrong, err); err != nil {
 		return err
 	}
-	return cmp.Or(b.count(placed), b.Check(ctx, kv, books, time.Now()), b.checkNothingHeld(ctx, books))
+	return cmp.Or(b.count(placed), b.check(ctx, kv, books, time.Now(), true), b.checkNothingHeld(ctx, books))
 }
 
 // count completes the report, and fails if a hold has ended twice.
@@ -43,9 +43,19 @@ func (b *Bank) count(placed []*hold) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, c := range b.calls {
-		if errors.Is(c.refusal, ledger.ErrDeclined) {
+		switch {
+		case errors.Is(c.refusal, ledger.ErrDeclined):
 			b.report.Declines++
-		} else if len(c.receipts) > 0 {
+		case errors.Is(c.refusal, ledger.ErrExceedsOriginal):
+			b.report.Exceeding++
+		case errors.Is(c.refusal, ledger.ErrConflict):
+			b.report.TakenRefs++
+		case len(c.receipts) == 0:
+		case c.reverses:
+			b.report.Refunds++
+		case c.mayBeTooLarge:
+			b.report.Parts++
+		default:
 			b.report.Transfers++
 		}
 	}
@@ -90,7 +100,15 @@ func (b *Bank) checkNothingHeld(ctx context.Context, books Books) error {
 // those that were acknowledged before the given time must be there. So it also suits a cluster that has been restored
 // from a backup which began then. No caller may be using the cluster, and kv must not overtake.
 func (b *Bank) Check(ctx context.Context, kv client.Requester, books Books, asOf time.Time) error {
+	return b.check(ctx, kv, books, asOf, false)
+}
+
+// check is Check. complete means that the cluster has all that has ever been posted.
+func (b *Bank) check(ctx context.Context, kv client.Requester, books Books, asOf time.Time, complete bool) error {
 	entries, err := b.readEntries(ctx, kv, books)
+	if err == nil {
+		err = b.checkOriginals(ctx, books, entries, complete)
+	}
 	if err != nil {
 		return err
 	}

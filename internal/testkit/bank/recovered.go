@@ -35,32 +35,45 @@ func (b *Bank) Mend(ctx context.Context, kv client.Requester, books Books) (mend
 			rebuilt = append(rebuilt, m)
 		}
 	}
-	var torn []*call
+	// A refund needs its original, so it is repeated later.
+	var originals, refunds []*call
+	torn := 0
 	for _, c := range b.calls {
 		isTorn, err := entries.lostSomeLegs(c, rebuilt)
 		if err != nil {
 			return mended, err
+		} else if isTorn {
+			torn++
 		}
-		if isTorn {
-			torn = append(torn, c)
+		// One that has all its legs may still have lost its reference, or its place among its original's refunds.
+		if c.reverses && (isTorn || entries.has(c)) {
+			refunds = append(refunds, c)
+		} else if isTorn || len(c.transfer.Refs) > 0 && entries.has(c) {
+			originals = append(originals, c)
 		}
 	}
-	err = each(b.scheduler, torn, func(c *call) error {
-		// A rebuilt account may have lost the credit that paid for the leg.
-		for i := range c.transfer.Legs {
-			c.transfer.Legs[i].Floor = nil
+	for _, calls := range [][]*call{originals, refunds} {
+		if err := each(b.scheduler, calls, func(c *call) error { return c.mend(ctx, books) }); err != nil {
+			return mended, err
 		}
-		c.mended = true
-		_, err := c.do(ctx, books)
-		if err != nil && oneOf(failures, err) == nil {
-			return broken("%s had lost some legs, and its repeat got: %v", c.name, err)
-		}
-		return err
-	})
-	if err != nil {
-		return mended, err
 	}
-	return Mended{Rebuilt: len(rebuilt), Transfers: len(torn)}, b.Check(ctx, kv, books, time.Time{})
+	for _, s := range b.sales {
+		s.recovered = true
+	}
+	return Mended{Rebuilt: len(rebuilt), Transfers: torn}, b.Check(ctx, kv, books, time.Time{})
+}
+
+func (c *call) mend(ctx context.Context, books Books) error {
+	// A rebuilt account may have lost the credit that paid for the leg.
+	for i := range c.transfer.Legs {
+		c.transfer.Legs[i].Floor = nil
+	}
+	c.mended = true
+	_, err := c.do(ctx, books)
+	if err != nil && oneOf(failures, err) == nil {
+		return broken("%s had lost some legs, and its repeat got: %v", c.name, err)
+	}
+	return err
 }
 
 // lostSomeLegs fails unless the accounts that were not rebuilt agree on c, with each other and with its caller.

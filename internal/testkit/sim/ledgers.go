@@ -32,6 +32,7 @@ func (l *ledgers) begin(perSecond int) {
 		Merchants: int(userGroups), Rate: float64(perSecond), Seed: l.random.Uint64(), Scheduler: &l.tasks,
 		// Archiving has goroutines and timers of its own.
 		NoArchiving: true,
+		NoRefs:      true, Refunders: []ledgerbank.Books{l.newLedger(0), l.newLedger(time.Hour)},
 		// An account's keys sort just after the group's, so the two are always in one range.
 		Beside: func(g int) string { return strings.TrimSuffix(group(g).String(), "}") },
 	}

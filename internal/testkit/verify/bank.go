@@ -21,7 +21,7 @@ func (r *round) startBank(ctx context.Context, clients []*client.Client) (err er
 		books = append(books, ledger.New(kv))
 	}
 	// The seed is not drawn from the round's dice, so that it leaves the rest of the round as it is.
-	cfg := bank.Config{Merchants: r.cluster.Merchants, Regions: lab.Regions[:], Rate: r.opts.Rate / requestsPerTransfer, Seed: r.opts.Seed<<16 + uint64(r.number)}
+	cfg := bank.Config{Merchants: r.cluster.Merchants, Regions: lab.Regions[:], Rate: r.opts.Rate / requestsPerTransfer, Seed: r.opts.Seed<<16 + uint64(r.number), Refunders: books}
 	if r.bank, err = bank.Start(ctx, cfg, books...); err == nil {
 		r.banks = append(r.banks, r.bank)
 	}
@@ -42,6 +42,7 @@ func (r *round) settleBank(ctx context.Context) error {
 	report, t := r.bank.Report(), &r.tally
 	r.log.note("the bank: %+v", report)
 	t.moved, t.declined, t.holds = t.moved+report.Transfers, t.declined+report.Declines, t.holds+report.Captures+report.Voids+report.Expiries
+	t.parts, t.refunds, t.exceeding = t.parts+report.Parts, t.refunds+report.Refunds, t.exceeding+report.Exceeding
 	if r.timed {
 		if t.answered.worst = max(t.answered.worst, report.WorstWait); report.Failure != nil {
 			r.broke(&t.answered.findings, "%v", report.Failure)
@@ -61,7 +62,10 @@ func (r *run) checkBanks(ctx context.Context, kv *client.Client, asOf time.Time)
 }
 
 func (r *run) judgeBank(verdict error) error {
-	if errors.Is(verdict, bank.ErrBroken) {
+	if errors.Is(verdict, bank.ErrOriginal) {
+		r.broke(&r.tally.originals, "%v", verdict)
+		return nil
+	} else if errors.Is(verdict, bank.ErrBroken) {
 		r.broke(&r.tally.transfers, "%v", verdict)
 		return nil
 	}

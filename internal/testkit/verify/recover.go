@@ -57,6 +57,7 @@ func RecoverAmongTransfers(ctx context.Context, l *lab.Lab, seed uint64) (mended
 	}
 	defer kv.Close()
 	books, cfg := ledger.New(kv), bank.Config{Merchants: cluster.Merchants, Regions: lab.Regions[:], Rate: recoveredRate, Seed: seed}
+	cfg.Refunders = []bank.Books{books}
 	calling, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	before, err := bank.Start(calling, cfg, books)

@@ -40,7 +40,7 @@ type tally struct {
 	mu sync.Mutex
 
 	linearizable, durable, refusals, ledger, exclusive, sound findings
-	repaired, outsiders, backups, transfers                   findings
+	repaired, outsiders, backups, transfers, originals        findings
 	quiet, busy                                               recoveries
 	moments                                                   momentsTally
 	home, answered, clocks                                    timing
@@ -62,6 +62,7 @@ type tally struct {
 	ledgerAnswers, posts, restoredSteps     int64
 	merchants, leaseChanges, sightings      int
 	moved, declined, holds                  int
+	parts, refunds, exceeding               int
 	flips, strangers, restores              int
 	firstWrongClock                         time.Time
 }
@@ -138,6 +139,7 @@ func (t *tally) promises() (all []Promise) {
 	add(t.refusals, t.refused > 0, "refused writes never happen", "%d traced", t.refused)
 	add(t.ledger, t.posts > 0, "money is conserved, each post applied once", "%d answers, %d posts, %d merchants", t.ledgerAnswers, t.posts, t.merchants)
 	add(t.transfers, t.moved > 0, "transfers and holds are whole, and keep floors", "%d transfers, %d declines, %d holds", t.moved, t.declined, t.holds)
+	add(t.originals, t.refunds > 0, "no capture or refund exceeds its original", "%d partial captures, %d refunds, %d refused", t.parts, t.refunds, t.exceeding)
 	add(t.closed, t.closes > 0, "a closed day never changes; accounts keep their rules", "%d days, %d transfers", t.closes, t.dated)
 	add(t.feed.findings, t.feed.changes > 0, "a feed has every change in order, and whole cuts", "%d changes, %d marks, %d restarts", t.feed.changes, t.feed.marks, t.feed.restarts)
 	timed(t.quiet.system, "no traffic: system ranges regain a lease in %.0f s", drill.SystemLimit)
