@@ -4040,7 +4040,9 @@ type TornTransfer struct {
 	// It has one of the legs that are left.
 	Merchant *Merchant `protobuf:"bytes,3,opt,name=merchant,proto3" json:"merchant,omitempty"`
 	// What all of those add up to.
-	Sum           int64 `protobuf:"varint,4,opt,name=sum,proto3" json:"sum,omitempty"`
+	Sum int64 `protobuf:"varint,4,opt,name=sum,proto3" json:"sum,omitempty"`
+	// No leg is lost, but a reference, or the place among the reversals of the original.
+	Unlinked      bool `protobuf:"varint,30,opt,name=unlinked,proto3" json:"unlinked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4101,6 +4103,13 @@ func (x *TornTransfer) GetSum() int64 {
 		return x.Sum
 	}
 	return 0
+}
+
+func (x *TornTransfer) GetUnlinked() bool {
+	if x != nil {
+		return x.Unlinked
+	}
+	return false
 }
 
 // Books has what holds for all accounts.
@@ -4858,12 +4867,13 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x14TornTransfersRequest\"i\n" +
 	"\x15TornTransfersResponse\x12:\n" +
 	"\ttransfers\x18\x01 \x03(\v2\x1c.leasekeeper.v1.TornTransferR\ttransfers\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x03R\x05count\"\x82\x01\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\"\x9e\x01\n" +
 	"\fTornTransfer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\btransfer\x18\x02 \x01(\tR\btransfer\x124\n" +
 	"\bmerchant\x18\x03 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x10\n" +
-	"\x03sum\x18\x04 \x01(\x03R\x03sum\"p\n" +
+	"\x03sum\x18\x04 \x01(\x03R\x03sum\x12\x1a\n" +
+	"\bunlinked\x18\x1e \x01(\bR\bunlinked\"p\n" +
 	"\x05Books\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12%\n" +
 	"\x0eclosed_through\x18\x02 \x01(\tR\rclosedThrough\x12\x14\n" +

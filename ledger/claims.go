@@ -137,3 +137,18 @@ func (s *settlement) mendClaims(ctx context.Context) error {
 	}
 	return fmt.Errorf("%w: the original kept being reversed during one call", client.ErrOverloaded)
 }
+
+// hasClaims reports whether a repeat of o, which has the given name and has happened, would find no claim to mend.
+func (l *Ledger) hasClaims(ctx context.Context, o paymentOrder, name string) (bool, error) {
+	for _, ref := range o.Refs {
+		if kv, err := l.optional(ctx, account.RefKey(ref)); err != nil || kv == nil {
+			return false, err
+		}
+	}
+	if o.reverses == nil {
+		return true, nil
+	}
+	kv, err := l.optional(ctx, merchantOfGroup(o.reverses.Account).reversalsKey(o.reverses.Name))
+	list := new(api.Reversals)
+	return list.UnmarshalVT(kv.GetValue()) == nil && lists(list, name), err
+}

@@ -254,8 +254,15 @@ func TestARepeatMendsWhateverPartOfAReversalIsLost(t *testing.T) {
 			for _, lose := range losses {
 				lose()
 			}
+			torn, err := w.books.TornTransfers(ctx)
+			if allLegs, noLeg := lost&3 == 0, lost&3 == 3; err != nil || (len(torn) == 0) != noLeg || !noLeg && (torn[0].ID != "r" || torn[0].Unlinked != allLegs) {
+				t.Fatalf("after losing %b, these are torn: %v, %v", lost, torn, err)
+			}
 			slices.Reverse(back.Legs)
 			check(t, errorOf(w.books.Reverse(ctx, buyer, "a", back)))
+			if torn, err := w.books.TornTransfers(ctx); err != nil || len(torn) > 0 {
+				t.Fatalf("after mending %b, these are torn: %v, %v", lost, torn, err)
+			}
 			if r, err := w.books.GetTransferByRef(ctx, "re_1"); err != nil || string(r.Data) != "too sour" || (r.Home == shop) != (lost&3 != 3) {
 				t.Fatalf("after losing %b, found %+v, %v", lost, r, err)
 			}

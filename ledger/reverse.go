@@ -69,6 +69,11 @@ func soundReversals(list *api.Reversals, legs int) bool {
 	})
 }
 
+// lists reports whether list has the reversal with the given name.
+func lists(list *api.Reversals, name string) bool {
+	return slices.ContainsFunc(list.Reversals, func(r *api.RecordedReversal) bool { return r.GetLink().GetName() == name })
+}
+
 // reversalClaim returns o's claim to a place among its original's reversals.
 func (l *Ledger) reversalClaim(ctx context.Context, o paymentOrder, own *api.TransferLink) (*claim, error) {
 	home := merchantOfGroup(o.reverses.Account)
@@ -86,7 +91,7 @@ func (l *Ledger) reversalClaim(ctx context.Context, o paymentOrder, own *api.Tra
 	}
 	return &claim{key: home.reversalsKey(e.Transfer), next: func(stored *client.KeyValue) ([]byte, error) {
 		list, err := home.reversalsIn(stored, len(amounts))
-		if err != nil || slices.ContainsFunc(list.Reversals, func(r *api.RecordedReversal) bool { return r.Link.Name == own.Name }) {
+		if err != nil || lists(list, own.Name) {
 			return nil, err
 		}
 		if err = original.checkLeft(list, amounts); err == nil && len(list.Reversals) >= MaxReversals {

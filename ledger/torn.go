@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"hash/maphash"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -21,6 +22,8 @@ type TornTransfer struct {
 	// Merchant has one of the legs that are left, and Sum is what all of those add up to.
 	Merchant Merchant
 	Sum      int64
+	// Unlinked means that no leg is lost, but a reference, or the place among the reversals of the original.
+	Unlinked bool
 }
 
 // SettlingID, with a transfer's name after it, is the ID of a post that stands in for a leg which cannot be posted again.
@@ -45,17 +48,22 @@ func settledBy(id string) string {
 	return ""
 }
 
-// TornTransfers finds the transfers from before the call that lack a leg. One that release 0.3 posted shows only if the rest do not add up to zero.
+// TornTransfers finds the transfers from before the call that lack a leg, or are unlinked. One that release 0.3 posted shows only if the rest do not add up to zero.
 // It reads every entry of every account, twice if any is torn or transfers go on meanwhile. It needs a client.Transactor.
 func (l *Ledger) TornTransfers(ctx context.Context) ([]TornTransfer, error) {
 	if l.transactor == nil {
 		return nil, errNoTransactor
 	}
-	s := &tornSearch{l: l, sums: make([]uint64, transferBuckets), lastLeg: map[uint64]int64{}, settling: make(chan struct{}, headsAtOnce)}
-	if err := s.addUp(ctx); err != nil || slices.Max(s.sums) == 0 {
+	s := &tornSearch{l: l, sums: make([]uint64, transferBuckets), lastLeg: map[uint64]int64{}, found: map[string]TornTransfer{}, settling: make(chan struct{}, headsAtOnce)}
+	s.looks.SetLimit(headsAtOnce)
+	err := s.addUp(ctx)
+	if err = cmp.Or(err, s.looks.Wait()); err == nil && slices.Max(s.sums) != 0 {
+		err = s.name(ctx)
+	}
+	if err != nil {
 		return nil, err
 	}
-	return s.name(ctx)
+	return slices.SortedFunc(maps.Values(s.found), func(a, b TornTransfer) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Name, b.Name)) }), nil
 }
 
 // tornSearch first adds up all legs in buckets. So it need only remember the transfers of the few buckets that are not zero.
@@ -66,6 +74,10 @@ type tornSearch struct {
 	lastLeg map[uint64]int64
 	// settling has a place for each read of a small account's head.
 	settling chan struct{}
+	// looks are those for the claims of transfers. While they run, mu guards found, which is by name.
+	looks errgroup.Group
+	mu    sync.Mutex
+	found map[string]TornTransfer
 }
 
 // bucket also returns a weight, which keeps two torn transfers in one bucket from cancelling out.
@@ -84,11 +96,30 @@ func (s *tornSearch) addUp(ctx context.Context) error {
 		sum, weight := s.bucket(name)
 		*sum += weight * (uint64(e.Amount) + weight*uint64(e.count.share()))
 		s.lastLeg[maphash.Comparable(hashSeed, m)] = e.Seq
+		s.lookForClaims(ctx, m, e)
+	})
+}
+
+// lookForClaims starts to, if e has the record of a transfer that made some. They commit with it, so reading them waits for that.
+func (s *tornSearch) lookForClaims(ctx context.Context, m Merchant, e storedEntry) {
+	record, _ := m.recordIn(e) // Reconcile reports one that is damaged.
+	o, _ := orderIn(e.ID, record)
+	if len(o.Refs) == 0 && o.reverses == nil {
+		return
+	}
+	s.looks.Go(func() error {
+		made, err := s.l.hasClaims(ctx, o, e.Transfer)
+		if err == nil && !made {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.found[e.Transfer] = TornTransfer{ID: e.ID, Name: e.Transfer, Merchant: m, Unlinked: true}
+		}
+		return err
 	})
 }
 
 // name judges only transfers of which addUp saw a leg. Those had committed before any account is read again.
-func (s *tornSearch) name(ctx context.Context) ([]TornTransfer, error) {
+func (s *tornSearch) name(ctx context.Context) error {
 	type suspect struct {
 		TornTransfer
 		found, legs int
@@ -105,17 +136,12 @@ func (s *tornSearch) name(ctx context.Context) ([]TornTransfer, error) {
 		}
 		open[name] = t
 	})
-	if err != nil {
-		return nil, err
-	}
-	var torn []TornTransfer
 	for _, t := range open {
 		if (t.Sum != 0 || t.found < t.legs) && t.Name != "" {
-			torn = append(torn, t.TornTransfer)
+			s.found[t.Name] = t.TornTransfer
 		}
 	}
-	slices.SortFunc(torn, func(a, b TornTransfer) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Name, b.Name)) })
-	return torn, nil
+	return err
 }
 
 // eachLeg shows visit every leg, and every post that stands in for one, with its transfer's name. The visits do not overlap.

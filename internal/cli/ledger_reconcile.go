@@ -90,6 +90,7 @@ type tornTransfer struct {
 	Transfer string `json:"transfer"`
 	Account  blob   `json:"account"`
 	Sum      int64  `json:"sum,string"`
+	Unlinked bool   `json:"unlinked,omitempty"`
 }
 
 type damagedAccount struct {
@@ -104,6 +105,10 @@ func (r reconcileResult) report(cmd *cobra.Command) error {
 			fmt.Fprintf(w, "%s\t%s\n", d.Account, safeLines(d.Problem))
 		}
 		for _, t := range r.Torn {
+			if t.Unlinked {
+				fmt.Fprintf(w, "transfer %s (%s), in %s, has lost a reference or the link from its original\n", t.ID, safeLines(t.Transfer), t.Account)
+				continue
+			}
 			fmt.Fprintf(w, "transfer %s (%s) has lost a leg: those that are left, such as in %s, add up to %d\n", t.ID, safeLines(t.Transfer), t.Account, t.Sum)
 		}
 		fmt.Fprintf(w, "accounts that add up: %d, entries: %d\n", r.Accounts, r.Entries)
@@ -208,7 +213,7 @@ func (r *reconcileRun) transfers(cmd *cobra.Command) error {
 	}
 	for _, t := range found.GetTransfers() {
 		account := ledger.Merchant{Region: t.Merchant.GetRegion(), Number: t.Merchant.GetNumber()}
-		r.result.Torn = append(r.result.Torn, tornTransfer{t.Id, t.Transfer, blob(account.Name()), t.Sum})
+		r.result.Torn = append(r.result.Torn, tornTransfer{t.Id, t.Transfer, blob(account.Name()), t.Sum, t.Unlinked})
 	}
 	r.result.TornCount = found.GetCount()
 	return err
