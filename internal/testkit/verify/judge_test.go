@@ -100,6 +100,7 @@ func TestEachPromiseCanBeBroken(t *testing.T) {
 			return nil
 		}},
 		{"transfers and holds", func(_ *testing.T, r *round) error { return r.judgeBank(bank.ErrBroken) }},
+		{"no capture or refund", func(_ *testing.T, r *round) error { return r.judgeBank(bank.ErrOriginal) }},
 		{"a closed day", func(_ *testing.T, r *round) error { return r.judgeClosed(periods.ErrBroken) }},
 		{"a feed", func(_ *testing.T, r *round) error {
 			(&consumer{run: r.run}).conclude([]*client.KeyValue{{Key: []byte("never delivered")}})
