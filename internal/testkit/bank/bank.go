@@ -80,6 +80,8 @@ type Bank struct {
 	accounts     [][]ledger.Merchant
 	stop         context.CancelFunc
 	awaitCallers []func()
+	// rebuilt is nil until Mend. It says of accounts' key groups and references' keys whether a recovery has rebuilt their ranges.
+	rebuilt map[string]bool
 
 	// mu guards these, and the answers of the calls.
 	mu     sync.Mutex

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/ledger"
 )
 
@@ -25,16 +26,10 @@ func (b *Bank) Mend(ctx context.Context, kv client.Requester, books Books) (mend
 	if err = errors.Join(b.wrong, err); err != nil {
 		return mended, err
 	}
-	var rebuilt []ledger.Merchant
-	for _, m := range b.Accounts() {
-		result, err := kv.Do(ctx, client.Batch{Then: []client.Op{client.Get(m.String())}})
-		if err != nil {
-			return mended, err
-		}
-		if result.RecoveryEpoch != 0 {
-			rebuilt = append(rebuilt, m)
-		}
+	if err := b.findRebuilt(ctx, kv); err != nil {
+		return mended, err
 	}
+	rebuilt := slices.DeleteFunc(b.Accounts(), func(m ledger.Merchant) bool { return !b.rebuilt[m.String()] })
 	// A refund needs its original, so it is repeated later.
 	var originals, refunds []*call
 	torn := 0
@@ -57,10 +52,27 @@ func (b *Bank) Mend(ctx context.Context, kv client.Requester, books Books) (mend
 			return mended, err
 		}
 	}
-	for _, s := range b.sales {
-		s.recovered = true
-	}
 	return Mended{Rebuilt: len(rebuilt), Transfers: torn}, b.Check(ctx, kv, books, time.Time{})
+}
+
+func (b *Bank) findRebuilt(ctx context.Context, kv client.Requester) error {
+	b.rebuilt = map[string]bool{}
+	for _, m := range b.Accounts() {
+		b.rebuilt[m.String()] = false
+	}
+	for _, c := range b.calls {
+		for _, ref := range c.transfer.Refs {
+			b.rebuilt[account.RefKey(ref)] = false
+		}
+	}
+	for key := range b.rebuilt {
+		result, err := kv.Do(ctx, client.Batch{Then: []client.Op{client.Get(key)}})
+		if err != nil {
+			return err
+		}
+		b.rebuilt[key] = result.RecoveryEpoch != 0
+	}
+	return nil
 }
 
 func (c *call) mend(ctx context.Context, books Books) error {

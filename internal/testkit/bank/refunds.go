@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/ledger"
 )
 
@@ -23,8 +24,6 @@ const (
 type sale struct {
 	*call
 	refunds []*call
-	// recovered means that a recovery has come since.
-	recovered bool
 }
 
 // tab is a hold that pays several captures.
@@ -154,20 +153,23 @@ func misjudged(format string, args ...any) error {
 }
 
 // checkOriginals judges the entries of sales and tabs. complete means that nothing can have been lost.
+//
+// A call that outlasts a recovery can use a reference, or the rest of an original, whose earlier use that has lost.
+// So the limits are not asked of a key that has been rebuilt.
 func (b *Bank) checkOriginals(ctx context.Context, books Books, entries entriesByID, complete bool) error {
 	for _, t := range b.tabs {
 		most := t.amount
 		if t.adjusting.refusal == nil {
 			most += t.adjusted // It may have come after all the rest had been captured.
 		}
-		if captured, _ := entries.paidBy(t.captures); captured > most {
+		if captured, _ := entries.paidBy(t.captures); captured > most && !b.rebuilt[t.captures[0].transfer.Legs[0].Merchant.String()] {
 			return misjudged("%s has paid %d, and had at most %d", t.placing.name, captured, most)
 		}
 	}
 	owners := map[string]*call{}
 	for _, c := range b.calls {
 		for _, ref := range c.transfer.Refs {
-			if entries.has(c) && owners[ref] != nil {
+			if entries.has(c) && owners[ref] != nil && !b.rebuilt[account.RefKey(ref)] {
 				return misjudged("%s and %s have the same reference", c.name, owners[ref].name)
 			} else if entries.has(c) {
 				owners[ref] = c
@@ -180,12 +182,15 @@ func (b *Bank) checkOriginals(ctx context.Context, books Books, entries entriesB
 		}
 	}
 	for _, s := range b.sales {
-		if err := s.checkRefunds(entries, complete); err != nil {
+		if err := s.checkRefunds(entries, complete); err != nil && !b.rebuilt[s.home()] {
 			return err
 		}
 	}
-	return each(b.scheduler, b.sales, func(s *sale) error { return s.checkFound(ctx, books, entries) })
+	return each(b.scheduler, b.sales, func(s *sale) error { return b.checkFound(ctx, books, entries, s) })
 }
+
+// home returns the key group beside which the refunds of s are listed.
+func (s *sale) home() string { return s.transfer.Legs[0].Merchant.String() }
 
 func (s *sale) checkRefunds(entries entriesByID, complete bool) error {
 	paid := s.transfer.Legs[1].Amount
@@ -202,14 +207,14 @@ func (s *sale) checkRefunds(entries entriesByID, complete bool) error {
 }
 
 // checkFound looks s up, by its reference if it has one.
-func (s *sale) checkFound(ctx context.Context, books Books, entries entriesByID) error {
+func (b *Bank) checkFound(ctx context.Context, books Books, entries entriesByID, s *sale) error {
 	if !entries.has(s.call) {
 		return nil
 	}
 	_, posted := entries.paidBy(s.refunds)
 	var found ledger.Payment
 	var err error
-	if refs := s.transfer.Refs; len(refs) > 0 {
+	if refs := s.transfer.Refs; len(refs) > 0 && !b.rebuilt[account.RefKey(refs[0])] {
 		found, err = books.GetTransferByRef(ctx, refs[0])
 	} else {
 		found, err = books.GetTransfer(ctx, s.transfer.Legs[1].Merchant, s.transfer.ID)
@@ -220,7 +225,7 @@ func (s *sale) checkFound(ctx context.Context, books Books, entries entriesByID)
 	var listed []string
 	for _, r := range found.Reversals {
 		// A recovery can lose every leg of a refund, and keep its place in the list.
-		if !s.recovered || slices.Contains(posted, r.ID) {
+		if b.rebuilt == nil || slices.Contains(posted, r.ID) {
 			listed = append(listed, r.ID)
 		}
 	}
