@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/rules/replica"
 	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
@@ -49,8 +51,33 @@ func TestWriteFollowsTheAcquisitionIntoTheLog(t *testing.T) {
 	}
 }
 
-func TestHolderStopsServingInTheTurnThatItReleases(t *testing.T) {
+func TestHolderServesReadsUntilItsTargetIsReadyToCommit(t *testing.T) {
 	c, holder := newCluster(t, voters(3)...)
+	target := c.other(holder)
+	c.advance(3 * time.Second)
+	holder.Replicas.Transfer(theRange, target.loop.Node, c.must)
+	c.await("the acquisition to be proposed", target.Replicas.Get(theRange).Acquiring)
+	id := &api.RequestID{UnixMilli: c.now.Wall.UnixMilli(), Nonce: make([]byte, 16)}
+	write, read := holder.submit(id, &api.Op{Op: &api.Op_Add{Add: &api.Add{Key: []byte("k"), Delta: 1}}}), holder.get("k")
+	c.advance(step)
+	if refusal := (*write).GetError(); !refusal.GetMoving() || refusal.GetHolder() != uint32(target.loop.Node) || (*read).GetResult() == nil {
+		t.Errorf("the holder answered a write with %v, and a read with %v", *write, *read)
+	}
+	c.await("the holder to stop", func() bool {
+		if target.Replicas.Get(theRange).Group.Committed().Term > holder.Replicas.Get(theRange).State.Lease.Term && holder.serving() {
+			t.Fatal("the target has committed beside the holder")
+		}
+		return !holder.serving()
+	})
+	if c.advance(2 * step); !target.serving() {
+		t.Error("the target does not serve on the holder's word")
+	}
+	c.advance(health.Tick)
+}
+
+// Until the upgrade is final, a release is the holder's word.
+func TestHolderStopsServingInTheTurnThatItReleases(t *testing.T) {
+	c, holder := newClusterAt(t, version.V4, replica.State{Applied: replica.Origin}, func(*node) {}, voters(3)...)
 	target := c.other(holder).loop.Node
 	c.await("a fit target", func() bool { return holder.Peers.Node(target).Condition == health.Fit })
 	holder.Replicas.Transfer(theRange, target, func(error) {})

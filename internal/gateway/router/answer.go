@@ -165,7 +165,7 @@ func (r *Router) reroute(a *attempt, refusal *api.Error, now clock.Mono) {
 	}
 	outdated := refusal.Range != nil && refusal.Range.Generation < rt.Generation()
 	switch hint := rt.Hint(); {
-	case !rt.Known():
+	case !rt.Known(), refusal.Moving:
 	case c.redirect != 0 && !outdated:
 		hint.Set(c.redirect, now)
 	case hint.Holder == a.dest.node && refusal.Code != api.Code_CODE_OUTCOME_UNKNOWN:

@@ -78,7 +78,9 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 
 	switch c.Kind {
 	case Release:
-		s.Lease = s.Lease.Release(c.Target)
+		if !c.Early {
+			s.Lease = s.Lease.Release(c.Target)
+		}
 	case Split:
 		out.Right, out.Refused = s.split(c.Data, c.Right)
 	case Reconfigure:

@@ -72,11 +72,12 @@ type Command struct {
 	// Mark is what State.Mark rises to. In format 2 only a Write that brings lost keys back, or erases an account, has one.
 	Mark clock.Wall
 
-	// Acquire: the lease to replace, and the new holder. Early means that Seen's holder may still
-	// have been serving, so no leader may commit the entry until it knows that the holder has stopped.
+	// Acquire: the lease to replace, and the new holder.
 	Seen   lease.Lease
 	Holder lease.Holder
-	Early  bool
+	// Acquire and Release: the lease's holder may still be serving. No leader may commit such an acquisition
+	// until it knows that the holder has stopped. Such a release only announces a move, and leaves the lease held.
+	Early bool
 	// Release: who should acquire next.
 	Target ranges.ReplicaID
 	// Write: its effects. Request: the request. Split: the first key of the right half.

@@ -18,8 +18,11 @@ const (
 // savedProve is how a Prove is logged if it is SavedFirst.
 const savedProve Kind = 30
 
-// earlyAcquire is how an Acquire is logged if it is Early.
-const earlyAcquire Kind = 31
+// These are how an Acquire and a Release are logged if they are Early.
+const (
+	earlyAcquire Kind = 31
+	earlyRelease Kind = 32
+)
 
 // successionPrefix is no kind. It comes before a command that has a Succession, with that.
 const successionPrefix Kind = 20
@@ -48,8 +51,10 @@ func (c *Command) logged() Kind {
 		return lossWrite
 	case c.SavedFirst:
 		return savedProve
-	case c.Early:
+	case c.Early && c.Kind == Acquire:
 		return earlyAcquire
+	case c.Early:
+		return earlyRelease
 	}
 	return c.Kind
 }
@@ -76,7 +81,8 @@ func (c *Command) layout(logged Kind, x *codec) {
 		} else {
 			x.to = appendHolder(appendLease(x.to, c.Seen), c.Holder)
 		}
-	case Release:
+	case Release, earlyRelease:
+		c.Kind, c.Early = Release, logged == earlyRelease
 		integer(x, &c.Target)
 	case Split:
 		if integer(x, &c.Right); !c.Format1 {
@@ -240,6 +246,8 @@ func unlogged(logged Kind) Kind {
 		return Prove
 	case earlyAcquire:
 		return Acquire
+	case earlyRelease:
+		return Release
 	default:
 		return logged
 	}

@@ -22,6 +22,7 @@ var commands = []Command{
 	{Kind: Renew, Sequence: 3, Period: later, Succession: lease.Succession{Heirs: lease.Heirs{2, 5}, Load: 25_000}},
 	{Kind: Renew, Sequence: 3, Period: later, Redates: true, Time: 5},
 	{Kind: Release, Sequence: 3, Target: 2},
+	{Kind: Release, Sequence: 3, Target: 2, Early: true},
 	{Kind: Write, Sequence: 3, Data: []byte("effects"), Over: Position{20, 5}, Revision: 9, Growth: -40, Import: true},
 	{Kind: Write, Sequence: 3, Data: []byte("effects"), Loss: &LossChange{Span: keys.Span{Start: []byte("c"), End: []byte("d")}, Lost: true}},
 	{Kind: Write, Sequence: 3, Data: []byte("effects"), Revision: 9, Time: 1 << 50, Parts: 2},

@@ -68,6 +68,11 @@ func (n *Node) Fence() { n.fenced = n.role == Leader }
 // Fenced reports whether the fence is up.
 func (n *Node) Fenced() bool { return n.fenced }
 
+// OnlyFenced reports whether the term's first entry would have committed but for the fence, once it is on this replica's disk.
+func (n *Node) OnlyFenced() bool {
+	return n.fenced && n.majority(func(m *member) bool { return m.id == n.self || m.match >= n.first })
+}
+
 // LiftFence commits what has been acknowledged meanwhile.
 func (n *Node) LiftFence() {
 	if n.fenced {

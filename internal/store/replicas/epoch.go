@@ -49,7 +49,7 @@ func (r *Replica) pendingOverride() (inherited uint64, before replica.Position) 
 
 // applyEpoch follows the start of a recovery epoch, which has ended the lease.
 func (r *Replica) applyEpoch() {
-	if r.Holding() {
+	if r.Holding() || r.servingOn() {
 		r.leadership.SetPhase(keeper.Vacant)
 	}
 	r.saveDescriptor()

@@ -34,9 +34,8 @@ func (h *history) all() (changes []stats.LeaseChange) {
 // NoteSplitOff says that the replica is of the right half of a split that has just applied.
 func (r *Replica) NoteSplitOff() { r.history.cause = causeSplit }
 
-// record notes the change that has just made the applied lease.
-func (r *history) record() {
-	now := r.State.Lease
+// record notes a change that has just applied.
+func (r *history) record(now lease.Lease) {
 	change := stats.LeaseChange{
 		At: r.set.Loop.Now.Wall, Sequence: now.Sequence, Holder: r.Member(now.Holder.Replica).Node,
 		Released: now.Released, Target: r.Member(now.Target).Node,
@@ -55,7 +54,7 @@ func (r *history) acquisitionCause(old lease.Lease) string {
 		return causeSplit
 	case old.Holder.Replica == 0:
 		return "the range had never had a lease"
-	case old.Released && old.Target == r.Self:
+	case old.Released && old.Target == r.Self, r.handover.invited():
 		return "the last holder handed it over"
 	case old.Released:
 		return "the last holder released it for a replica that did not take over"

@@ -39,7 +39,7 @@ func (s *Set) Route(q serve.Request) {
 	// The leader is the holder or soon will be, so a request waits best there.
 	if leader, ok := r.parking.holderElsewhere(); ok {
 		resp := serve.Refusal(api.Code_CODE_NOT_HOLDER, e.Desc, fmt.Sprintf("range %d is served by node %d: retry there", e.Desc.ID, leader.Node))
-		resp.Error.Holder = uint32(leader.Node)
+		resp.Error.Holder, resp.Error.Moving = uint32(leader.Node), serving
 		q.Done(resp)
 		return
 	}

@@ -55,6 +55,13 @@ func (w *world) coup() {
 		w.clients.begin(60) // Short promises follow long ones.
 		w.advance(w.between(0, 400*time.Millisecond))
 	}
+	if w.chance(0.4) {
+		// It has begun to move its leases, and serves on until it is told to stop.
+		for _, h := range holder.held {
+			w.operator.transfer(holder, h.Desc.ID, pick(w, h.Desc.Replicas...).Node, func(error) {})
+		}
+		w.advance(w.between(0, 6*w.layout.delay+10*time.Millisecond))
+	}
 	w.impair(cut, inbound, old, others)
 	for _, m := range slices.Backward(others) {
 		if w.chance(0.15) {
@@ -81,6 +88,8 @@ func TestCoupsCatchPlantedBugs(t *testing.T) {
 	for name, bug := range map[string]planted.Bug{
 		"an early acquisition has no fence":  {File: replicas + "leader.go", Sound: "r.Group.Fence()\n"},
 		"a later leader ignores the fence":   {File: replicas + "fence.go", Sound: "r.Group.Fence()\n"},
+		"a move's target commits at once":    {File: replicas + "leader.go", Sound: "c.Early = !c.Seen.Released &&", Broken: "c.Early = !r.handover.invited() && !c.Seen.Released &&"},
+		"an early release frees the lease":   {File: "../../rules/replica/apply.go", Sound: "if !c.Early {", Broken: "if true {"},
 		"Raft commits behind the fence":      {File: "../../store/raft/commit.go", Sound: "if n.fenced {\n\t\treturn", Broken: "if false {\n\t\treturn"},
 		"an older heartbeat dates an answer": {File: support + "inquiry.go", Sound: " || sent < d.Heartbeat"},
 		"a date forgets an earlier promise":  {File: support + "giver.go", Sound: "g.theirUntil.Sub(last)", Broken: "g.promise.Length"},
