@@ -21,6 +21,12 @@ func (s *Store) Deliver(from ranges.NodeID, frame []byte) {
 	}
 }
 
+// HangUp says that another node has no connection left for its heartbeats.
+func (s *Store) HangUp(from ranges.NodeID) {
+	s.Peers.Heartbeats.HangUp(from)
+	s.loop.Wake()
+}
+
 func (s *Store) dispatch(m *consensus.Message, from *peer.Link) {
 	if m.Kind == consensus.OutOfBand {
 		s.receiveOutOfBand(m, from)

@@ -21,6 +21,7 @@ const HeardEvery = time.Second
 
 // frameReceiver passes the frames of one lane to the store.
 type frameReceiver struct {
+	lane    lane
 	version *version.Gate
 	member  memberCheck
 	// store and heard are nil if member refuses everyone.
@@ -69,6 +70,9 @@ func (r *frameReceiver) detach(from ranges.NodeID) {
 	defer r.mu.Unlock()
 	if r.sources[from].conns--; r.sources[from].conns == 0 {
 		delete(r.sources, from)
+		if r.lane == heartbeatLane {
+			r.store.HangUp(from)
+		}
 	}
 }
 

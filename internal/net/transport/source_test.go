@@ -21,7 +21,7 @@ import (
 
 func TestOnlyTheLatestConnectionDeliversAndTheLastLeavesNothing(t *testing.T) {
 	store := &member{frames: make(chan []byte, 1)}
-	r := &frameReceiver{version: version.NewGate(version.Oldest), member: func(handshake) error { return nil }, store: store, heard: func(ranges.NodeID, string) {}}
+	r := &frameReceiver{lane: heartbeatLane, version: version.NewGate(version.Oldest), member: func(handshake) error { return nil }, store: store, heard: func(ranges.NodeID, string) {}}
 	var serving sync.WaitGroup
 	open := func() *framed.Conn {
 		near, far := net.Pipe()
@@ -47,6 +47,9 @@ func TestOnlyTheLatestConnectionDeliversAndTheLastLeavesNothing(t *testing.T) {
 	serving.Wait()
 	if len(store.frames) > 0 || len(r.sources) > 0 {
 		t.Errorf("%d late frames were delivered, and %d nodes are remembered", len(store.frames), len(r.sources))
+	}
+	if n := store.hangUps.Load(); n != 1 {
+		t.Errorf("the store was told %d times that the node had hung up", n)
 	}
 }
 

@@ -48,6 +48,8 @@ type Config struct {
 // Receiver is the store that frames and snapshots are for.
 type Receiver interface {
 	Deliver(from ranges.NodeID, frame []byte)
+	// HangUp says that the last of a node's connections for heartbeats has ended. It must not block.
+	HangUp(from ranges.NodeID)
 	ReceiveSnapshot(r io.Reader, done func(error))
 }
 

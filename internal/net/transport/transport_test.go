@@ -42,6 +42,7 @@ type member struct {
 	// gate is locked while nothing that the member sends gets through.
 	gate      sync.RWMutex
 	wrapped   atomic.Int32
+	hangUps   atomic.Int32
 	peer      atomic.Pointer[member]
 	party     atomic.Pointer[rules.Party]
 	old       atomic.Bool
@@ -49,6 +50,8 @@ type member struct {
 }
 
 func (m *member) Deliver(_ ranges.NodeID, frame []byte) { m.frames <- frame }
+
+func (m *member) HangUp(ranges.NodeID) { m.hangUps.Add(1) }
 
 func (m *member) ReceiveSnapshot(r io.Reader, done func(error)) {
 	go func() { done(m.snapshot(r)) }()

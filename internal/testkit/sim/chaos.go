@@ -89,7 +89,7 @@ func (c *chaos) crash() *fault {
 	if c.chance(0.5) {
 		return c.crashInJob(pick(c.world, loop.LogLane, loop.LogLane, loop.ApplyLane, loop.ChoreLane), c.chance(0.7), c.victims()...)
 	}
-	return pick(c.world, c.kill, c.cutPower, c.shutDown, c.reboot)(c.victims()...)
+	return pick(c.world, c.kill, c.world.crash, c.cutPower, c.shutDown, c.reboot)(c.victims()...)
 }
 
 func (c *chaos) hold() *fault {

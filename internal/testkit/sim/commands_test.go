@@ -24,8 +24,11 @@ var commands = map[string]func(s *script, args []string){
 	// finalize NODES tells those nodes that the cluster has reached the latest version.
 	"finalize": (*script).finalize,
 
+	// hang-up NODE has its peers see its connections close. crash is that and kill, which alone is silent.
 	// Faults take NODES, and last until lift, which ends the latest, or heal.
 	"kill":           func(s *script, args []string) { s.kill(s.some(args[0])...) },
+	"crash":          func(s *script, args []string) { s.crash(s.some(args[0])...) },
+	"hang-up":        func(s *script, args []string) { s.one(args[0]).process.hangUp() },
 	"cut-power":      func(s *script, args []string) { s.cutPower(s.some(args[0])...) },
 	"reboot":         func(s *script, args []string) { s.reboot(s.some(args[0])...) },
 	"pause":          func(s *script, args []string) { s.pause(false, s.some(args[0])...) },

@@ -50,6 +50,16 @@ func (w *world) kill(machines ...*machine) *fault {
 	})
 }
 
+// crash is kill on a machine that stays up, and so closes the process's connections.
+func (w *world) crash(machines ...*machine) *fault {
+	for _, m := range machines {
+		if m.process != nil {
+			m.process.hangUp()
+		}
+	}
+	return w.kill(machines...)
+}
+
 func (w *world) shutDown(machines ...*machine) *fault {
 	return w.inflict("shut down", machines, func(m *machine) func() {
 		if m.process != nil {

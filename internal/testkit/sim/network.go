@@ -133,3 +133,17 @@ func (p *process) send(links *[maxMachines][maxMachines]link, to ranges.NodeID, 
 	}
 	deliver(frame)
 }
+
+// hangUp shows the other machines that the process's connections have closed, unless their links lose that.
+func (p *process) hangUp() {
+	w, from := p.world, p.node
+	for _, target := range w.machines {
+		if h := w.network.route(p.machine, target); target != p.machine && !w.chance(h.loss) {
+			w.after(max(w.network.heartbeatLinks[p.index][target.index].arrivedAt-w.now, h.delay), func() {
+				if receiver := target.process; receiver != nil {
+					receiver.do(func() { receiver.store.HangUp(from) })
+				}
+			})
+		}
+	}
+}
