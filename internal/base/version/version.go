@@ -55,7 +55,7 @@ const (
 	WholeGroups
 	// Tails lets nodes tell each other how promptly they work.
 	Tails
-	// FencedCommits lets a leader log its acquisition while the last holder may still be serving.
+	// FencedCommits lets a leader log its acquisition while the last holder may still be serving, and lead a split's right half with no election.
 	FencedCommits
 	// Residency lets nodes name their zones, and policies confine keys to their regions.
 	Residency

@@ -14,6 +14,9 @@ func (g *Group) Propose(data []byte, priority Priority) (at replica.Position) {
 	return at
 }
 
+// LeadOn is raft.Node.LeadOn, for a right half whose parent this replica leads.
+func (g *Group) LeadOn(split replica.Position) { g.act(func(n *raft.Node) { n.LeadOn(split) }) }
+
 // AnnounceLast has followers told when the latest proposal commits, with no higher priority than it had.
 func (g *Group) AnnounceLast() { g.node.AnnounceLast() }
 

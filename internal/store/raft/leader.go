@@ -47,6 +47,15 @@ func (n *Node) lead() {
 	}
 }
 
+// LeadOn makes the replica the leader of the term in which its range was split off, unless the range has moved on.
+// The caller must have led the parent since it proposed the split. Nobody else can lead that term, since every
+// replica starts in it and stands only for later ones, and the caller comes here once.
+func (n *Node) LeadOn(split replica.Position) {
+	if n.role == Follower && n.last == split && n.hard.Term == split.Term && n.eligible() {
+		n.lead()
+	}
+}
+
 // Propose appends data to the log, and returns where. The replica must lead, with no transfer under way.
 func (n *Node) Propose(data []byte, priority Priority) replica.Position {
 	return n.propose(raftlog.Entry{Data: data}, priority)

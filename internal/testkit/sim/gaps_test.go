@@ -20,8 +20,7 @@ func TestASplitKeepsNoRequestWaitingForALease(t *testing.T) {
 		}
 		return nil
 	}
-	known.Failure(t, "split-waits-for-a-lease", wait("split east/{01}; ", "150ms"))
-	if err := errors.Join(wait("", "150ms"), wait("split east/{01}; ", "400ms")); err != nil {
+	if err := errors.Join(wait("", "150ms"), wait("split east/{01}; ", "150ms")); err != nil {
 		t.Error(err)
 	}
 }
