@@ -2,7 +2,6 @@ package health
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
@@ -31,6 +30,9 @@ func Turnaround(trip time.Duration) time.Duration { return trip + 2*QuickInterva
 // Detector times a peer's quick heartbeats. Its timeout is half as long again as the longest gap of the last minute,
 // from ShortTimeout up to Silence. A fixed short timeout would take a machine that is only short
 // of CPU for dead, and the elections that followed would leave it shorter still.
+//
+// One long stall says little of the next, and a busy peer's callers wait about as long for a stall as for a failover.
+// So it takes two gaps to lengthen such a peer's timeout beyond UsualTimeout.
 type Detector struct {
 	// Starved means that this node was short of CPU when it last heard the peer. The caller sets it.
 	// It has no CPU for needless elections, so it does not wait for a false alarm to learn from.
@@ -42,8 +44,9 @@ type Detector struct {
 	heard clock.Mono
 	// excusedUntil ends the latest quiet that says nothing of the peer's jitter.
 	excusedUntil clock.Mono
-	// gaps has the longest of each span, beginning with the one that heard is in.
-	gaps [gapSpans]time.Duration
+	// gaps has the longest of each span, beginning with the one that heard is in. longest has those of them all.
+	gaps    [gapSpans]longestTwo
+	longest longestTwo
 	// fixed, unless it is zero, is the timeout whatever the gaps were.
 	fixed time.Duration
 }
@@ -62,8 +65,19 @@ func (d *Detector) Hear(worked, now clock.Mono) {
 	if ended := min(int(worked/clock.Mono(gapSpan)-d.heard/clock.Mono(gapSpan)), gapSpans); ended > 0 {
 		copy(d.gaps[ended:], d.gaps[:])
 		clear(d.gaps[:ended])
+		d.longest = longestTwo{}
+		for _, span := range d.gaps {
+			d.longest = d.longest.with(span.first).with(span.second)
+		}
 	}
-	d.gaps[0], d.heard = max(d.gaps[0], worked.Sub(max(d.heard, d.excusedUntil))), worked
+	gap := worked.Sub(max(d.heard, d.excusedUntil))
+	d.gaps[0], d.longest, d.heard = d.gaps[0].with(gap), d.longest.with(gap), worked
+}
+
+type longestTwo struct{ first, second time.Duration }
+
+func (l longestTwo) with(gap time.Duration) longestTwo {
+	return longestTwo{max(l.first, gap), max(l.second, min(l.first, gap))}
 }
 
 // Timeout returns how long the peer may now go without a heartbeat.
@@ -71,7 +85,11 @@ func (d *Detector) Timeout() time.Duration {
 	if d.Starved {
 		return Silence
 	}
-	return cmp.Or(d.fixed, min(max(slices.Max(d.gaps[:])*3/2, d.Shortest()), Silence))
+	covering := d.longest.first * 3 / 2
+	if d.Busy {
+		covering = min(covering, max(d.longest.second*3/2, UsualTimeout))
+	}
+	return cmp.Or(d.fixed, min(max(covering, d.Shortest()), Silence))
 }
 
 // Shortest returns the timeout that the peer would have if it had never been late. A far peer's is longer,

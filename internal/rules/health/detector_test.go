@@ -46,7 +46,8 @@ func TestTheTimeoutFollowsTheLongestRecentGap(t *testing.T) {
 		{"which a far peer's timeout allows for", true, 75 * ms, 80 * ms, 0, 135 * ms},
 		{"a false alarm", false, 0, 300 * ms, 0, 450 * ms},
 		{"a long one", false, 0, 600 * ms, 0, Silence},
-		{"each is remembered", true, 0, 300 * ms, remembered, 450 * ms},
+		{"each is remembered", false, 0, 300 * ms, remembered, 450 * ms},
+		{"a busy peer's first counts only in part", true, 0, 300 * ms, remembered, UsualTimeout},
 		{"but not for ever", true, 0, 300 * ms, forgotten, ShortTimeout},
 		{"a real failure", true, 0, Silence, 0, ShortTimeout},
 	} {
@@ -55,6 +56,19 @@ func TestTheTimeoutFollowsTheLongestRecentGap(t *testing.T) {
 		b.every(c.gap, c.gap)
 		if b.every(FastInterval, c.since); b.Timeout() != c.want {
 			t.Errorf("%s: the timeout is %v, want %v", c.name, b.Timeout(), c.want)
+		}
+	}
+}
+
+func TestABusyPeersSecondLongStallCountsInFull(t *testing.T) {
+	for _, apart := range []time.Duration{FastInterval, 40 * time.Second} {
+		b := newBeating()
+		b.Busy = true
+		b.every(450*ms, 450*ms)
+		b.every(FastInterval, apart)
+		b.every(300*ms, 300*ms)
+		if b.every(FastInterval, time.Second); b.Timeout() != 450*ms {
+			t.Errorf("after stalls of 450 and 300 ms, %v apart, the timeout is %v", apart, b.Timeout())
 		}
 	}
 }
