@@ -27,11 +27,6 @@ func (r *Election) forgetCandidate(node ranges.NodeID) {
 	}
 }
 
-// indispensable reports whether no other replica can be elected without this one's vote, as after a region's loss.
-func (r *Election) indispensable() bool {
-	return !r.State.Desc.Majority(func(member ranges.Replica) bool { return member.ID != r.Self && r.set.Peers.Hears(member) })
-}
-
 // outvoted reports whether the replica's first campaign cannot win, and the given voter is among those that have refused it.
 func (r *Election) outvoted(by ranges.ReplicaID) bool {
 	return r.campaigns == 1 && r.Group.Standing() == consensus.Standing{Term: r.takeover.standsIn} && r.Group.VotedAgainst(by) &&
