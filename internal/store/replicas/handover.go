@@ -114,10 +114,10 @@ func (r *handover) takeHeld() {
 // invited reports whether the replica stood for the present term because the holder told it to.
 func (r *handover) invited() bool { return r.invitedTo != 0 && r.invitedTo == r.Group.Standing().Term }
 
-// awaitsWord reports whether a fenced leader expects the last holder to say soon that it has stopped.
+// awaitsWord reports whether the leader is fenced, and expects the last holder to say soon that it has stopped.
 func (r *Leadership) awaitsWord() bool {
 	s := r.set
-	return r.handover.invited() && s.Loop.Now.Mono.Sub(r.election.since) < keeper.SplitVoteTime && s.Peers.Reaches(r.takeover.Subject().Node)
+	return r.Group.Fenced() && r.handover.invited() && s.Loop.Now.Mono.Sub(r.election.since) < keeper.SplitVoteTime && s.Peers.Reaches(r.takeover.Subject().Node)
 }
 
 // callForWord tells the holder that invited a fenced leader to stop, so that its word comes with the majority's acknowledgements or just after.
