@@ -16,6 +16,8 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [heartbeats](heartbeats.md) | What counts as a heartbeat, so that a node with a stalled disk gives way |
 | [short-promises](short-promises.md) | Heartbeats every 30 ms, a timeout that follows jitter, and the margin for slewed clocks |
 | [shorter-timeouts](shorter-timeouts.md) | Timeouts of 100 ms for busy nodes, promises that follow the round trip, and three ways in which that lost elections |
+| [fenced-commits](fenced-commits.md) | An acquisition is logged while promises run out, a refused heir stands again, and why the fence alone gained nothing |
+| [moves-that-keep-serving](moves-that-keep-serving.md) | A holder answers reads until its target is ready to commit |
 | [quick-elections](quick-elections.md) | Two round trips from silence to service, and why a stalled disk lost elections |
 | [fetching-without-a-leader](fetching-without-a-leader.md) | Replicas with no leader level their logs, so that any majority that can talk elects one |
 | [two-modes](two-modes.md) | Why a failover took either half a second or a whole one |

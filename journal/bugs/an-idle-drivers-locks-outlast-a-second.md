@@ -12,3 +12,5 @@ In the simulation the locks last 1.3 s behind an idle driver, and 0.7 s behind o
 It cannot be enough at 200 ms: the shortest timeout of 250 ms and those four round trips already pass a second.
 
 **Test.** `TestTheLocksOfAnIdleDriverGoWithinASecondOfItsDeath` in `internal/testkit/sim`, marked `idle-drivers-locks`. It takes `-seed`, and fails outright if the locks last 2 s.
+
+[Fenced commits](../fenced-commits.md) do not cure it. The driver's peers have promised it a second before its first request, and those promises bind whatever it asks for afterwards. A post to an idle node waits for the same.

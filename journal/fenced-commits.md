@@ -1,0 +1,65 @@
+# Fenced commits, and elections that are lost less dearly
+
+## The problem
+
+A takeover did three things in turn. It waited for the timeout, held an election, and waited for the old holder's promises. Only then did it log its acquisition, which took one more round trip.
+A voter's wait was timed from the arrival of its answer, which added that voter's round trip to the promise. On one machine a kill cost 225 to 248 ms against a target of 230, and a region 343 to 416 against 350.
+
+## The rule
+
+A winner logs its acquisition at once. If the last holder may still be serving, the entry is marked early, and **no leader that has it commits anything until that holder has stopped**. The check is in `commitAgreed`, the only place where a leader's commit index rises.
+
+| Question | Choice | Why not otherwise |
+|---|---|---|
+| What is held back | The commit | If only the answers are, a third leader asks only about the second and serves beside the first. The model shows that in its 15th history |
+| Whom a leader asks about | Only the applied lease's holder | The first design asked about every holder in the log, with an inquiry for each. But a leader acquires only over an acquisition that it has applied, and entries carry their sender's commit index. So one inquiry is enough |
+| How a later leader knows | A mark in the entry, behind the upgrade's gate | With no mark, each acquisition of 0.4 would raise a fence too, and an upgrade would change how old logs commit |
+| Names of rebooted replicas | A leader that has some to log waits as before | Replicas with no leader commit those entries by themselves, and would take the acquisition with them. The design had missed this. We found it by reading every caller of `CommitThrough`, and the model now shows it in its 1,285th history |
+
+An answer is now dated by the last heartbeat that earned a promise. The date travels in two fields that 0.4 sends as zero and ignores, so it needs no gate.
+
+## What each change gains
+
+These are a write's waits in the simulation, in ms: the median and the worst of 8 or 12 seeds. It has nine busy nodes, round trips of 30 ms between neighbouring regions, and a write every 2 ms to one key.
+
+| Fault | Before | With the fence and dates | And mended elections | And closed connections |
+|---|---|---|---|---|
+| The process crashes | 210, 216 | 210, 216 | 210, 216 | **171, 183** |
+| It pauses, or its machine dies | 212, 218 | 212, 218 | 212, 216 | |
+| Its disk stalls | 223, 230 | 216, 230 | 216, 230 | |
+| A region goes silent | 288, 313 | 288, 314 | **254**, 309 | |
+| Its processes crash | | | | **208**, 307 |
+| A node dies 70 ms after its link to the heir | 445, 472 | | **299, 307** | |
+| A region dies 70 ms after that link | 376, 388 | | **289, 312** | |
+
+**The fence gains almost nothing by itself.** We had expected a round trip. But a promise is only 7 ms longer than the timeout, so the election already covered it. The fence pays where a promise outlasts the election: when a
+slow voter's is long, when the timeout is cut short, and in [a planned move](moves-that-keep-serving.md). On 45 loaded machines, 7 of 30 successors' slowest ranges had waited 28 to 442 ms for promises before they began to commit.
+
+### Votes that say where the log ends
+
+The trace of a region's loss had a commit of 85 ms where one round trip is 30. The far voter is sent its entries once a tick, and relays carry only entries that have not applied, so it was behind in every busy range.
+The winner's first append was refused, and the second took another round trip. A vote now says where the voter's log ends, and counts as an acknowledgement of that much. No such entry is of the new term, so it commits nothing.
+
+### A refused heir stands again
+
+A voter that refuses a candidate for lacking entries now treats the request as a fetch. The candidate takes them once it can no longer win, and stands again with no pre-vote, since the voters have left the old term already.
+That costs one round trip, and keeps the lease at home. Before, a voter in another region waited 100 ms and then held a whole election. This replaces the rule by which a voter that no majority could do without campaigned at once.
+
+None of those 30 successors on 45 machines had campaigned twice for any range. So this mends a rare case, and not the usual tail at full size, which is the work of the elections themselves.
+
+### Closed connections
+
+The kernel closes a crashed process's connections. A peer that sees that suspects it at once, and times it out as soon as three others have seen the same. That proves nothing, so the promises run their course, but the election and the commit now fit inside them.
+It reuses the rule for taking others' word, and has no false alarm from a hiccup. **It does nothing for a pause, a stalled disk, a cut or a machine that loses power.**
+
+### One stall no longer lengthens a busy node's timeout past 250 ms
+
+At full size one stalled sync had given a node 636 ms for a minute, and its 1,807 ranges were the last to fail over. It now takes two long gaps. The price is that a busy machine which keeps stalling for over 250 ms loses its leases twice, and not once.
+This was not measured on real machines.
+
+## How it was checked
+
+- `internal/testkit/fencemodel` plays random histories of one range. It catches all 11 planted flaws, the rarest in its 4,296th history.
+- The simulation's random faults caught a missing fence in 4 of 150 seeds, and **never caught a fence that a later leader ignores**. Failures seldom have a candidate win while the holder still serves.
+  So `TestNoCoupOverlapsAWorkingHolder` has replicas stand with no cause, one after another, against a holder that hears nothing. It catches each of seven bugs planted in the real code.
+- A voter that dates an answer just after its own start is caught only by the model.

@@ -1,0 +1,34 @@
+# Moves during which the holder keeps serving
+
+## The problem
+
+A holder stopped serving, logged a release and told its target to stand. Reads then waited for an election and a commit, which is [2.4 to 2.8 round trips](planned-moves.md), although nothing had failed. The target is 20 ms more than usual for reads, and 120 ms for posts.
+
+## The design
+
+The holder stops taking writes, and logs an early release, which only announces the move. It keeps its term and its support, since the target asks no voter about it. The target wins without the holder's vote, and logs its acquisition and the waiting writes behind
+[the fence](fenced-commits.md). When only the fence is left, it pings the holder. The holder stops, and its answer from the new term is its word, as any such message always was. So there is no new message.
+
+| Question | Choice | Why not otherwise |
+|---|---|---|
+| When the target pings | Once a majority has its entries, or at once if the holder is in another region | From there the word takes as long as the acknowledgements. To wait for those first would add a round trip to each write |
+| Where writes go | The holder redirects them with `moving` set, and the client keeps its route | A plain redirect takes the reads along, and they would then wait at the target. A client of 0.4 does that, and waits as it did before |
+| Open transactions | The holder keeps its locks until it stops | The first design moved such ranges the old way, which would have been most of a marketplace's. No lock can be taken or resolved by a commit meanwhile |
+| The target's appends | The holder keeps them, and takes them when it stops | The first version dropped them. The old holder then needed a probe to catch up, and two tests saw its transfer report late |
+| A voter is silent or slow | The old way | Without the holder's vote the majority reaches to the far region. In the simulation writes waited 140 ms in place of 86 |
+| The holder is slow, starved or clogged | The old way | Writes would wait for its word, and it is the node that they are being taken from. So moves away from slow nodes gain nothing |
+
+If no ping comes, the holder gives up after two round trips and 100 ms. If no word comes, the target asks the voters after 200 ms, or as soon as the holder has timed out.
+
+## What it gained
+
+These are the worst waits of a read and of a write in the simulation, in ms, over six seeds, at a round trip of 30 ms.
+
+| Case | Before | After |
+|---|---|---|
+| A move within the region | 77, 80 | **3**, 82 |
+| A move to the next region | 105, 110 | **36**, 110 |
+| The holder dies 20 ms into a move | 79, 179 | 130, 176 |
+| The target dies 20 ms into it | 343, 381 | 151, 350 |
+| The next region dies as it begins | 149, 152 | 78, **218** |
+
