@@ -21,16 +21,14 @@ import (
 const (
 	mirrorFanOut = 8
 	mirrorPage   = 2048
-	mirrorWait   = 2 * time.Second
+	mirrorWait   = 5 * time.Second
 	// The first pass takes a page every fillEvery, and later ones every refreshEvery. At 120,000
 	// ranges that is a pass in five minutes. An old route costs a client only a redirect.
 	fillEvery    = 10 * time.Millisecond
 	refreshEvery = 5 * time.Second
 	passRest     = 30 * time.Second
-	// A source that lacks a page is probably still filling. It is asked mirrorTries times,
-	// and then the next source up the tree is.
-	mirrorRetry = 200 * time.Millisecond
-	mirrorTries = 25
+	// The rest after a page that did not come doubles between these.
+	mirrorRetry, longestRetry = 200 * time.Millisecond, 2 * time.Second
 )
 
 // Routes is a node's cache of routes.
@@ -63,26 +61,32 @@ func (d *Directory) mirroredVoters(key []byte) routes.Voters {
 }
 
 func (d *Directory) mirror(ctx context.Context) {
-	for pace := fillEvery; d.mirrorPass(ctx, pace) && system.Pause(ctx, passRest+rand.N(passRest)); {
-		pace = refreshEvery
+	began := time.Now()
+	if !d.mirrorPass(ctx, fillEvery) {
+		return
+	}
+	d.cfg.Logger.Info("has the route of every range", "took", time.Since(began).Round(time.Millisecond))
+	for system.Pause(ctx, passRest+rand.N(passRest)) && d.mirrorPass(ctx, refreshEvery) {
 	}
 }
 
 // mirrorPass copies every page once. It reports false if ctx ended first.
 func (d *Directory) mirrorPass(ctx context.Context, pace time.Duration) bool {
 	var key []byte
-	for skipped, tries := 0, 0; ; {
-		sources := ancestors(d.cfg.Members.View(), d.cfg.Node)
-		end, err := d.copyPage(ctx, sources, skipped, key)
-		rest := max(pace, mirrorRetry)
-		switch tries++; {
+	for skipped, rest := 0, pace; ; {
+		sources := sourcesOf(d.cfg.Members.View(), d.cfg.Node)
+		end, err := d.copyPage(ctx, sources[skipped%len(sources)], key)
+		switch {
 		case err == nil && len(end) == 0:
 			return true
 		case err == nil:
-			key, tries, rest = end, 0, pace
-		case !errors.Is(err, errNotCached) || tries == mirrorTries:
-			// After the directory itself comes the parent again, which may have returned.
-			skipped, tries = (skipped+1)%(len(sources)+1), 0
+			key, rest = end, pace
+		default:
+			rest = max(pace, min(2*max(rest, mirrorRetry/2), longestRetry))
+			// A source that lacks the page is still filling, and going round it would only slow it down.
+			if !errors.Is(err, errNotCached) || skipped%len(sources) > 0 {
+				skipped++
+			}
 		}
 		if !system.Pause(ctx, rest) {
 			return false
@@ -92,23 +96,17 @@ func (d *Directory) mirrorPass(ctx context.Context, pace time.Duration) bool {
 
 var errNotCached = errors.New("the node has yet to cache the page")
 
-// copyPage asks the first of sources that is not skipped, or the directory if there is none. It returns the page's end.
-func (d *Directory) copyPage(ctx context.Context, sources []ranges.NodeID, skipped int, key []byte) (end []byte, err error) {
+// copyPage asks a node, or theDirectory. It returns the page's end.
+func (d *Directory) copyPage(ctx context.Context, source ranges.NodeID, key []byte) (end []byte, err error) {
 	ctx, cancel := context.WithTimeout(ctx, mirrorWait)
 	defer cancel()
 	var answer *api.LocateResponse
-	switch req := (&api.LocateRequest{Key: key, Limit: mirrorPage}); {
-	case skipped < len(sources):
-		answer, err = d.cfg.Ask(ctx, sources[skipped], &api.LocateRequest{Key: key, Cached: true})
-	case len(sources) == 0:
-		// Locate also bridges a split that is only half published, by asking the replicas.
+	req := &api.LocateRequest{Key: key, Limit: mirrorPage}
+	if source != theDirectory {
+		answer, err = d.cfg.Ask(ctx, source, &api.LocateRequest{Key: key, Cached: true})
+	} else if answer, err = d.fromDirectory(ctx, req); errors.Is(err, errGap) {
+		// Locate bridges a split that is only half published. It would also give up on a slow directory, and learn one range at a time.
 		answer, err = d.Locate(ctx, req)
-	default:
-		// When a cluster starts, the directory is slow and no node has a page. If all
-		// then asked the replicas, as Locate does, each node would call every other.
-		if answer, err = d.fromDirectory(ctx, req); errors.Is(err, errGap) {
-			answer, err = d.Locate(ctx, req)
-		}
 	}
 	if err != nil {
 		return nil, err
@@ -118,6 +116,19 @@ func (d *Directory) copyPage(ctx context.Context, sources []ranges.NodeID, skipp
 		err = errNotCached
 	}
 	return page.End, err
+}
+
+// theDirectory stands among nodes for the directory's own ranges.
+const theDirectory ranges.NodeID = 0
+
+// sourcesOf returns where self may copy from, best first. Only a root and its children ever read the
+// directory, so it gets no more readers when it is slow. For the others the last resort is any node.
+func sourcesOf(view *membership.View, self ranges.NodeID) []ranges.NodeID {
+	above := ancestors(view, self)
+	if len(above) <= 1 {
+		return append(above, theDirectory)
+	}
+	return append(above, view.Nodes[rand.N(len(view.Nodes))].ID)
 }
 
 // ancestors returns the nodes above self in its region's tree, nearest first.

@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,9 +15,12 @@ import (
 const (
 	maxAsking = 128
 	// Nodes are asked in waves that double, each once the last has answered or has
-	// had waveEvery. 1,000 nodes take at most twelve.
+	// had waveEvery.
 	firstWave = 8
 	waveEvery = 100 * time.Millisecond
+	// A search asks at most maxAsked nodes, and the unlikely ones stay the same for sampleLasts. If searches
+	// went further whenever replicas were slow, every node would connect to every other, and make them slower.
+	maxAsked, sampleLasts = 32, time.Minute
 	// askFor bounds how long a silent node keeps one of the maxAsking places.
 	askFor = 500 * time.Millisecond
 )
@@ -51,7 +55,7 @@ func (d *Directory) askAround(ctx context.Context, at position) located {
 	answers := make(chan located, len(nodes))
 	nextWave := time.NewTicker(waveEvery)
 	defer nextWave.Stop()
-	for wave, waiting := firstWave, 0; len(nodes) > 0 || waiting > 0; wave = min(2*wave, maxAsking) {
+	for wave, waiting := firstWave, 0; len(nodes) > 0 || waiting > 0; wave *= 2 {
 		n := min(wave, len(nodes))
 		for _, node := range nodes[:n] {
 			go func() { answers <- d.ask(ctx, node, at) }()
@@ -66,7 +70,7 @@ func (d *Directory) askAround(ctx context.Context, at position) located {
 					return l
 				}
 			case <-nextWave.C:
-				due = waiting < maxAsking
+				due = true
 			case <-ctx.Done():
 				return located{}
 			}
@@ -91,7 +95,7 @@ func (d *Directory) ask(ctx context.Context, node ranges.NodeID, at position) lo
 	return located{ranges.FromProto(resp.Ranges[0].GetRange()), ranges.NodeID(resp.Ranges[0].GetHolder())}
 }
 
-// likeliestFirst orders the other nodes: those that the mirror or the cache points to, then the
+// likeliestFirst returns the nodes to ask: those that the mirror or the cache points to, then the
 // key's home region, which has two of the five replicas, then the rest.
 func (d *Directory) likeliestFirst(at position) []ranges.NodeID {
 	view, near := d.cfg.Members.View(), d.cache.around(at)
@@ -112,6 +116,8 @@ func (d *Directory) likeliestFirst(at position) []ranges.NodeID {
 			rank[node.ID] = -1
 		}
 	}
-	slices.SortStableFunc(shuffled(nodes), func(a, b ranges.NodeID) int { return cmp.Compare(rank[a], rank[b]) })
-	return nodes
+	dice := rand.New(rand.NewPCG(uint64(d.cfg.Node), uint64(d.cfg.Clock.Now().Mono)/uint64(sampleLasts)))
+	dice.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	slices.SortStableFunc(nodes, func(a, b ranges.NodeID) int { return cmp.Compare(rank[a], rank[b]) })
+	return nodes[:min(len(nodes), maxAsked)]
 }
