@@ -126,6 +126,8 @@ func TestCapacity(t *testing.T) {
 		{"as much is spare as the work takes", Usage{Served: 6000, Followed: 4000, Used: 1 + overhead, Spare: 1}, 16_000},
 		{"a node that only follows has room too", Usage{Followed: 10_000, Used: 1 + overhead, Spare: 1}, 10_000},
 		{"nothing is spare", Usage{Served: 6000, Followed: 4000, Used: 2}, 6000},
+		{"the last half of one of four cores is no use", Usage{Served: 6000, Followed: 4000, Used: 1 + overhead, Spare: 1, Cores: 4}, 11_000},
+		{"all of an only core is", Usage{Served: 6000, Followed: 4000, Used: 0.4, Spare: 0.2, Cores: 1}, 16_000},
 		{"an idle node", Usage{Served: 1, Used: 0.1, Spare: 1}, 20_001},
 		{"an idle node on a busy machine", Usage{Served: 1, Used: 0.1}, health.LeastCapacity},
 		{"a node that uses up its quota", Usage{Served: 1200, Used: 0.4, Quota: 0.4}, 1200},
@@ -196,6 +198,36 @@ func TestAPeerThatIsMuchSlowerThanItsNeighbourIsNotTheHeirOfARegion(t *testing.T
 	for _, got := range []lease.Heirs{heirsWith(25, 25, time.Minute), heirsWith(5, 5, time.Minute), heirsWith(40, 5, time.Second), heirsWith(5, 40, time.Second)} {
 		if got != (lease.Heirs{}) {
 			t.Errorf("with no lasting difference, the heirs are %v", got)
+		}
+	}
+}
+
+func TestAFullNodeIsToldFromASlowOne(t *testing.T) {
+	// Other programs and the host leave this node half of its cores, and it then serves 20,000 requests a second.
+	crowded := Usage{Served: 20_000, Used: 2, Cores: 4}
+	for _, c := range []struct {
+		name         string
+		usage        Usage
+		home, abroad []int // the peers' capacities
+		saturated    bool
+	}{
+		{"it has CPU to spare", Usage{Served: 1000, Used: 0.5, Spare: 2, Cores: 4}, []int{1000}, nil, false},
+		{"its own work fills its cores", Usage{Served: 20_000, Used: 3.5, Cores: 4}, []int{90_000}, nil, true},
+		{"its neighbours can do little more", crowded, []int{29_000, 29_000, 90_000}, []int{90_000, 90_000}, true},
+		{"most of them can do much more", crowded, []int{29_000, 31_000, 31_000}, []int{1000, 1000}, false},
+		{"it is alone in its region, and like the rest", crowded, nil, []int{29_000}, true},
+		{"it is alone, and the rest can do much more", crowded, nil, []int{31_000}, false},
+	} {
+		p := Planner{Region: "east"}
+		var peers []*Peer
+		for region, capacities := range map[string][]int{"east": c.home, "west": c.abroad} {
+			for _, capacity := range capacities {
+				peers = append(peers, &Peer{Region: region, Reported: health.Work{Forecast: health.Forecast{Capacity: capacity}}})
+			}
+		}
+		p.Add(c.usage, Every)
+		if p.Survey(peers, clock.Mono(time.Hour)); p.Saturated() != c.saturated {
+			t.Errorf("%s: saturated is %t", c.name, !c.saturated)
 		}
 	}
 }

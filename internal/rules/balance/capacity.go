@@ -16,7 +16,12 @@ const (
 	// spends its time on heartbeats and renewals, which say nothing of what a request costs.
 	leastWork = 1000
 	// leastGranted is the share of its cores that a node can count on. The kernel and other programs may need the rest.
+	// A sound machine also has that share of its neighbours' capacity.
 	leastGranted = 2.0 / 3
+
+	// A node with several cores cannot use them all, since one goroutine drives it. Those with four had queues once about
+	// mostUnusable was left idle. See journal/full-nodes.md.
+	unusablePerCore, mostUnusable = 1.0 / 6, 0.5
 
 	// While a node's work stays within the share steady of its average, a change in its use of CPU is
 	// probably a compaction or a garbage collection. It is then averaged over longMemory, so that it moves no lease.
@@ -45,6 +50,7 @@ type Gauge struct {
 	pressed, deprived bool
 	// capped means that it then used most of a quota by itself, so that no other process had time to give up.
 	capped bool
+	used   float64
 }
 
 // Add takes the usage in the time that has elapsed since the last.
@@ -53,19 +59,23 @@ func (g *Gauge) Add(u Usage, elapsed time.Duration) {
 		return
 	}
 	working := max(u.Used-overhead, u.Used/2)
-	busy := working / (working + u.Spare)
+	usable := max(u.Spare-min(max(u.Cores-1, 0)*unusablePerCore, mostUnusable), 0)
+	busy := working / (working + usable)
 	pressed, deprived := busy > keeper.Busy, u.Used+u.Spare < leastGranted*u.Cores
 	capped := u.Quota > 0 && u.Used > leastGranted*u.Quota
 	if g.busy == 0 {
-		*g = Gauge{u.Served, u.Followed, busy, pressed, deprived, capped}
+		*g = Gauge{u.Served, u.Followed, busy, pressed, deprived, capped, u.Used}
 		return
 	}
 	memory := shortMemory
 	if work := g.served + g.followed; math.Abs(u.Served+u.Followed-work) < steady*work {
 		memory = longMemory
 	}
-	*g = Gauge{smooth(g.served, u.Served, elapsed, memory), smooth(g.followed, u.Followed, elapsed, memory), smooth(g.busy, busy, elapsed, memory), pressed, deprived, capped}
+	*g = Gauge{smooth(g.served, u.Served, elapsed, memory), smooth(g.followed, u.Followed, elapsed, memory), smooth(g.busy, busy, elapsed, memory), pressed, deprived, capped, u.Used}
 }
+
+// Cores returns how many the node kept busy in the last interval.
+func (g *Gauge) Cores() float64 { return g.used }
 
 // Capacity returns the load at which the node would have no CPU to spare, or zero if that is not known.
 //

@@ -2,12 +2,12 @@ package balance
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
-	"tallybrook.example/leasekeeper/internal/rules/keeper"
 )
 
 const (
@@ -125,19 +125,22 @@ func (p *Planner) Survey(peers []*Peer, now clock.Mono) {
 	}
 }
 
-// Saturated reports whether the node is short of CPU in a way that its leases would take with them. Either its own work
-// has filled its cores, or most of its peers have no room either, as in a flood or on a machine that they share.
+// Saturated reports whether the node is short of CPU in a way that its leases would take with them. Either its own work has
+// filled its cores, or it can serve about as much as most of its neighbours, as in a flood or where every machine is crowded.
+// Such a node is only full, and gives away no more than it must.
 func (p *Planner) Saturated() bool {
-	present, roomy := 0, 0
+	// A node that is alone in its region compares itself with all its peers.
+	alone := !slices.ContainsFunc(p.peers, func(peer *Peer) bool { return !peer.Away && peer.Region == p.Region })
+	compared, abler := 0, 0
 	for _, peer := range p.peers {
-		if peer.Away {
+		if peer.Away || !alone && peer.Region != p.Region {
 			continue
 		}
-		if present++; !peer.Reported.Starved() && peer.Reported.Utilization(0) <= keeper.Busy {
-			roomy++
+		if compared++; float64(p.Capacity()) < leastGranted*float64(peer.Reported.Capacity) {
+			abler++
 		}
 	}
-	return p.pressed && (!p.deprived || 2*roomy <= present)
+	return p.pressed && (!p.deprived || 2*abler <= compared)
 }
 
 type tally struct{ leases, nodes int }

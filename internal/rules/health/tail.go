@@ -13,8 +13,8 @@ const (
 	probeSpan, probeSpans = time.Second, 3
 	// One node is clearly slower than another once its tail is over twice the other's, plus slowMargin.
 	slowMargin = 20 * time.Millisecond
-	// A round trip to another region counts detourWeight times, since every request pays for it and only some for a tail.
-	// A slow disk delays no read at all.
+	// Before a node is slow beside other regions, a round trip to them counts detourWeight times. A whole region's
+	// requests might pay for it, where only some pay for a tail. A slow disk delays no read at all.
 	detourWeight = 3
 	// untoldTail stands for that of a node which reports none, as those of release 0.4 do not.
 	// Beside them, only a node with a tail of over 120 ms is slow.
@@ -70,7 +70,7 @@ type Promptness struct {
 
 // Outpaces reports whether a lease would be better off with p than on a slower node, though p adds detour to each of its requests.
 func (p Promptness) Outpaces(slow Promptness, detour time.Duration) bool {
-	return slow.Tail > limitBeside(p.Tail, true)+detourWeight*detour
+	return slow.Tail > limitBeside(p.Tail, true)+detour
 }
 
 // limitBeside returns the longest tail that is not clearly slower than the given one. Half of the difference keeps
@@ -113,7 +113,7 @@ func nth(tails []time.Duration, n int) time.Duration {
 // Slowness is a node's verdict on its own tail.
 type Slowness struct {
 	spell Degradation
-	// slow is the verdict, and tail the latest that has earned it.
+	// slow is the verdict, and tail the longest that has earned it.
 	slow bool
 	tail time.Duration
 }
@@ -124,10 +124,12 @@ func (s *Slowness) Judge(tail time.Duration, peers Field, holding, explained boo
 	outpaced := (inSpell || !explained) && peers.outpaces(tail, inSpell)
 	// A node that has no leases, and is slow while it catches up, may have them as soon as that is over.
 	s.spell.Judge(outpaced && (holding || inSpell), holding, now)
-	if s.slow = outpaced || s.spell.Degraded(now); outpaced || !s.slow {
+	if s.slow = outpaced || s.spell.Degraded(now); !inSpell {
 		s.tail = tail
+	} else if outpaced {
+		s.tail = max(s.tail, tail)
 	}
 }
 
-// Promptness returns the verdict, without Recent. A slow node's tail is the last one that was too long, so that its leases go on leaving as it is relieved.
+// Promptness returns the verdict, without Recent. A slow node's tail is the longest of its spell, so that its leases go on leaving as it is relieved.
 func (s *Slowness) Promptness() Promptness { return Promptness{Tail: s.tail, Slow: s.slow} }

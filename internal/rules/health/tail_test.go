@@ -96,7 +96,7 @@ func TestASlowNodeStaysSoUntilItHasBeenQuickForAWhile(t *testing.T) {
 	if !slowAfter(Tick, 31*ms, true, false) || !slowAfter(time.Hour, 18*ms, false, false) {
 		t.Error("a node that is a little quicker without its leases is taken for cured")
 	}
-	if !slowAfter(minDegraded-Tick, 17*ms, false, false) || s.Promptness().Tail != 18*ms || slowAfter(Tick, 17*ms, false, false) {
+	if !slowAfter(minDegraded-Tick, 17*ms, false, false) || s.Promptness().Tail != 31*ms || slowAfter(Tick, 17*ms, false, false) {
 		t.Errorf("a cured node does not keep its verdict for exactly %v", minDegraded)
 	}
 }

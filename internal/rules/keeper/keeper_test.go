@@ -157,6 +157,10 @@ func TestHolderAtHome(t *testing.T) {
 		{"the node could serve twice its load", func(s *scene) { s.load(2500, 5000) }, Wait, AtHome, 0},
 		{"the other is nearly as busy", func(s *scene) { s.load(900, 9000, 7100) }, Wait, AtHome, 0},
 		{"the range is lighter than most", func(s *scene) { s.load(59, 6000) }, Wait, AtHome, 0},
+		{"full, while its neighbour is away", func(s *scene) { s.load(900, 8001, 0, 5000, 7000, 7000); s.quiet(time.Hour, 2) }, Move, Balancing, 3},
+		{"not yet full", func(s *scene) { s.load(900, 8000, 0, 5000, 7000, 7000); s.quiet(time.Hour, 2) }, Wait, AtHome, 0},
+		{"no other region has room to spare", func(s *scene) { s.load(900, 9000, 0, 5200, 7000, 7000); s.quiet(time.Hour, 2) }, Wait, AtHome, 0},
+		{"full, with no node missing", func(s *scene) { s.load(900, 9000, 9000) }, Wait, AtHome, 0},
 		{"draining passes over a node with no room", func(s *scene) {
 			s.load(2000, 2000, 6001, 6001, 6000)
 			s.nodes[1].Leaving = true
@@ -181,8 +185,11 @@ func TestSlowHolder(t *testing.T) {
 	checkDecisions(t, 1, 1, []decisionCase{
 		{"it looks idle, and still gives the lease to its neighbour", slow(18*ms, func(*scene) {}), Move, Shedding, 2},
 		{"unless that is not clearly quicker", slow(17*ms, func(*scene) {}), Wait, AtHome, 0},
-		{"or is full", slow(107*ms, neighbourIsFull), Wait, AtHome, 0},
-		{"a longer tail pays for the way to the next region", slow(108*ms, neighbourIsFull), Move, Shedding, 3},
+		{"or is full", slow(47*ms, neighbourIsFull), Wait, AtHome, 0},
+		{"a longer tail pays for the way to the next region", slow(48*ms, neighbourIsFull), Move, Shedding, 3},
+		{"so it does if the neighbour is slow too", slow(48*ms, func(s *scene) {
+			s.nodes[2].Condition, s.nodes[2].Promptness = health.Healthy, health.Promptness{Tail: 25 * ms, Slow: true}
+		}), Move, Shedding, 3},
 		{"nobody has room", slow(time.Second, func(s *scene) { s.load(1, 300, 9000, 9000, 9000, 9000) }), Wait, AtHome, 0},
 		{"every majority has a slow disk", slow(time.Second, func(s *scene) { s.Pace = time.Second }), Wait, AtHome, 0},
 		{"its own lag makes a willing neighbour seem slow", slow(50*ms, func(s *scene) {

@@ -36,6 +36,8 @@ type Lag struct {
 	// Starved means that the node is short of CPU, and has lately lagged for that.
 	Starved, shortOfCPU bool
 	starvedUntil        clock.Mono
+	// cores is how many the node keeps busy, or zero if that is not known.
+	cores float64
 }
 
 // judge follows each tick's measure of Latest.
@@ -85,6 +87,7 @@ func (s *Set) gaugeLag() {
 		slices.Sort(lags)
 		g.Latest = lags[(len(lags)-1)/2]
 	}
+	g.cores = s.Planner.Cores()
 	g.judge(s.loop.ShortOfCPU(), s.loop.Now.Mono)
 	s.Heartbeats.NoteStarved(g.Starved)
 	for _, l := range s.Links {
@@ -125,10 +128,17 @@ func (g Lag) Ration(allowance int) int {
 // Spare returns the part of an allowance for which the node has CPU to spare. Once its cores are
 // full, a garbage collection can outlast its promises. So work that can wait gives way to
 // the first sign of a queue. What is left after spareHalvings still brings the leases home within a minute.
+//
+// A whole allowance takes a tenth of a core. A node that gets more than one core can give that much of each of
+// two. If it is full of another region's leases, only this work will relieve it.
 func (g Lag) Spare(allowance int) int {
 	if !g.shortOfCPU {
 		return allowance
 	}
 	lag := max(g.Latest, g.lasting)
-	return max(allowance>>max(min(lag/spareLag, spareHalvings), 2*lag/StormLag), 1)
+	halvings := min(lag/spareLag, spareHalvings)
+	if g.cores > 1 {
+		allowance, halvings = int(float64(allowance)*min(g.cores, 2)), 0
+	}
+	return max(allowance>>max(halvings, 2*lag/StormLag), 1)
 }

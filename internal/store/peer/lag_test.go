@@ -43,6 +43,9 @@ func TestWorkThatCanWaitGivesWayBeforeANodeIsStarved(t *testing.T) {
 		if got := (Lag{Latest: lag, shortOfCPU: true}).Ration(64); got != want {
 			t.Errorf("with a lag of %v, it allows %d of 64, want %d", lag, got, want)
 		}
+		if got, want := (Lag{Latest: lag, shortOfCPU: true, cores: 2}).Ration(64), (Lag{Latest: lag}).Ration(64); got != want {
+			t.Errorf("with a lag of %v and two cores of its own, it allows %d of 64, want %d", lag, got, want)
+		}
 		if got := (Lag{Latest: lag}).Spare(64); got != 64 {
 			t.Errorf("with a lag of %v and CPU to spare, it allows %d of 64", lag, got)
 		}
