@@ -231,3 +231,17 @@ func TestAFullNodeIsToldFromASlowOne(t *testing.T) {
 		}
 	}
 }
+
+func TestANeighbourInArrearsIsNotTheHeir(t *testing.T) {
+	desc, p := &ranges.Descriptor{ID: 7}, Planner{Region: "east"}
+	var peers []*Peer
+	for i, region := range []string{"east", "east", "central"} {
+		desc.Replicas = append(desc.Replicas, ranges.Replica{ID: ranges.ReplicaID(i + 1), Node: ranges.NodeID(i + 1), Region: region, Role: api.Role_ROLE_VOTER})
+		peers = append(peers, &Peer{Node: ranges.NodeID(i + 1), Region: region, InArrears: i == 1, Reported: health.Work{Forecast: health.Forecast{Capacity: 10_000}}})
+	}
+	leases := []Lease{{Desc: desc, Preferred: []string{"east", "central"}, Load: 10}}
+	p.Survey(peers[1:], clock.Mono(time.Hour))
+	if p.Plan(leases); leases[0].Heirs[0] != 3 {
+		t.Errorf("the heirs are %v", leases[0].Heirs)
+	}
+}

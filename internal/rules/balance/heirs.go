@@ -75,7 +75,7 @@ type candidate struct {
 	peer int
 	// abroad means that it is not in the holder's region.
 	abroad bool
-	// outpaced means that another candidate in its region has lately been much quicker. A node that keeps up with its
+	// outpaced means that it is in arrears, or that another candidate in its region has lately been much quicker. A node that keeps up with its
 	// own leases, but only just, would take the longest to work off the requests that wait for a successor.
 	outpaced bool
 }
@@ -90,7 +90,7 @@ func appendCandidates(all []candidate, l *Lease, region string, peers []*Peer) [
 		}
 	}
 	for i := from; i < len(all); i++ {
-		all[i].outpaced = slices.ContainsFunc(all[from:], func(other candidate) bool {
+		all[i].outpaced = peers[all[i].peer].InArrears || slices.ContainsFunc(all[from:], func(other candidate) bool {
 			return other.replica.Region == all[i].replica.Region && peers[other.peer].usually.Outpaces(peers[all[i].peer].usually, 0)
 		})
 	}

@@ -37,12 +37,13 @@ type Planner struct {
 
 // Peer is what a Planner keeps about a node with which its own shares ranges.
 type Peer struct {
-	// The caller brings these five up to date before each Survey. Away means that it is slow, or not healthy.
-	Node     ranges.NodeID
-	Region   string
-	Away     bool
-	Reported health.Work
-	Tail     time.Duration
+	// The caller brings these six up to date before each Survey. Away means that it is slow, or not healthy.
+	// InArrears means that it would have many writes to apply before it could serve.
+	Node            ranges.NodeID
+	Region          string
+	Away, InArrears bool
+	Reported        health.Work
+	Tail            time.Duration
 
 	// FairShare is for keeper.Node.
 	FairShare float64

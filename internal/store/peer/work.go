@@ -11,7 +11,7 @@ func (s *Set) SurveyWork() {
 	for _, l := range s.Links {
 		if p := &l.Balance; l.Shared > 0 {
 			p.Node, p.Region, p.Away, p.Reported = l.Node, l.region, l.Condition() < health.Healthy || l.Promptness().Slow, l.Latest.Work
-			p.Tail = l.Promptness().Tail
+			p.Tail, p.InArrears = l.Promptness().Tail, l.Latest.Strain >= health.Lagging
 			peers = append(peers, p)
 		}
 	}
