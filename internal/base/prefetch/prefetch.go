@@ -15,6 +15,8 @@ const (
 	maxBytes = 2 << 10
 	// Batch is how many items are worth fetching together. More would push the first ones out of the fastest cache.
 	Batch = 16
+	// Cached is about how many replicas stay in a core's own cache from one pass over them to the next.
+	Cached = 128
 )
 
 // Value fetches *p, unless p is nil.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"tallybrook.example/leasekeeper/internal/base/prefetch"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
@@ -133,6 +134,8 @@ func (n *node) LeaderChanged(Standing) {}
 func (n *node) Claim() proof.Claim { return proof.Claim{} }
 
 func (n *node) Weigh(id ranges.ReplicaID, _ proof.Claim) proof.Weight { return n.doubts.Of(id) }
+
+func (n *node) PrefetchSteady(depth prefetch.Depth) { n.Prefetch(depth) }
 
 func (n *node) Lacks(follower ranges.ReplicaID) { n.lacking = append(n.lacking, follower) }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/prefetch"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/rules/replica"
@@ -29,6 +30,8 @@ type Owner interface {
 	// Lacks tells a leader that follower will get no more entries until StartLoad
 	// has read some back. It is called again for as long as that is so.
 	Lacks(follower ranges.ReplicaID)
+	// PrefetchSteady fetches the group, and whatever Send and Apply usually need. It changes nothing.
+	PrefetchSteady(prefetch.Depth)
 	// Claim returns what this node says of its own disk.
 	Claim() proof.Claim
 	// Weigh says what a replica's vote or acknowledgement is worth, given its node's claim.

@@ -17,3 +17,14 @@ func (g *Group) Prefetch(depth prefetch.Depth) {
 	}
 	g.storage.log.Prefetch(depth - 1)
 }
+
+// prefetchOwner takes a nil group too. It goes one depth less far, since it must first find the owner.
+func (g *Group) prefetchOwner(depth prefetch.Depth) {
+	switch {
+	case g == nil:
+	case depth == 0:
+		prefetch.Value(&g.owner)
+	default:
+		g.owner.PrefetchSteady(depth - 1)
+	}
+}

@@ -80,7 +80,7 @@ func (s *Set) chooseHeirs() {
 	s.Peers.Planner.Plan(leases)
 	hastened := 0
 	for _, l := range leases {
-		if r := s.byID[l.Desc.ID]; r.leadership.heirs != l.Heirs {
+		if r := s.Get(l.Desc.ID); r.leadership.heirs != l.Heirs {
 			// A peer's loss or return changes most heirs at once, just when the node has least CPU for renewals.
 			if r.leadership.heirs = l.Heirs; hastened < promptHeirs {
 				hastened++

@@ -80,14 +80,14 @@ func (s *Set) ClaimChanged(node ranges.NodeID, succeeded bool) {
 
 // Settled implements peer.Replicas.
 func (s *Set) Settled(q support.Question) {
-	if r := s.byID[q.Range]; r != nil {
+	if r := s.Get(q.Range); r != nil {
 		r.takeover.answer(q, s.Loop.Now.Mono, support.Date{})
 	}
 }
 
 // Excepted implements peer.Replicas.
 func (s *Set) Excepted(node ranges.NodeID, id ranges.ID, term uint64) {
-	if r := s.byID[id]; r != nil {
+	if r := s.Get(id); r != nil {
 		r.takeover.hearName(node, term)
 	}
 }
@@ -104,14 +104,14 @@ func (s *Set) StreakChanged() {
 
 // PieceSent implements peer.Replicas.
 func (s *Set) PieceSent(id ranges.ID) {
-	if r := s.byID[id]; r != nil && r.leadership != nil {
+	if r := s.Get(id); r != nil && r.leadership != nil {
 		r.keeping.pieceAt = s.Loop.Now.Mono
 	}
 }
 
 // PieceReceived implements peer.Replicas.
 func (s *Set) PieceReceived(id ranges.ID, from ranges.NodeID) {
-	if r := s.byID[id]; r != nil && r.Leader().Node == from {
+	if r := s.Get(id); r != nil && r.Leader().Node == from {
 		r.keeping.pieceAt = s.Loop.Now.Mono
 	}
 }

@@ -115,7 +115,7 @@ func (s *Set) CheckFollowers() {
 	for batch := range slices.Chunk(q.list[:due], prefetch.Batch) {
 		prefetch.All(batch, func(w watch, depth prefetch.Depth) {
 			if w.replica != nil {
-				w.replica.prefetchSteady(depth)
+				w.replica.PrefetchSteady(depth)
 			}
 		})
 		for _, w := range batch {

@@ -8,11 +8,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/rows"
 )
 
-// cachedReplicas is about how many stay in a core's own cache.
-const cachedReplicas = 128
-
-// prefetchSteady fetches what it takes to append, acknowledge and apply an entry while the lease stays where it is.
-func (r *Replica) prefetchSteady(depth prefetch.Depth) {
+// PrefetchSteady implements consensus.Owner. It fetches what it takes to append, acknowledge and apply an entry while the lease stays where it is.
+func (r *Replica) PrefetchSteady(depth prefetch.Depth) {
 	r.Group.Prefetch(depth)
 	switch depth {
 	case 0:
@@ -32,7 +29,7 @@ func (r *Replica) prefetchSteady(depth prefetch.Depth) {
 
 // prefetch also fetches what an election, a change of lease or a look by the keeper touches.
 func (r *Replica) prefetch(depth prefetch.Depth) {
-	r.prefetchSteady(depth)
+	r.PrefetchSteady(depth)
 	if depth > 0 && r.leadership != nil {
 		r.Shared.Prefetch(depth - 1)
 	}
@@ -54,13 +51,16 @@ type receiver struct {
 
 // PrefetchReceivers implements peer.Replicas.
 func (s *Set) PrefetchReceivers(messages []consensus.Message) {
+	for i := range messages {
+		s.byID.Prefetch(messages[i].Range)
+	}
 	receivers := make([]receiver, 0, prefetch.Batch)
 	for i := range messages {
 		m := &messages[i]
 		if i > 0 && m.Range == messages[i-1].Range {
 			continue
 		}
-		if r := s.byID[m.Range]; r != nil {
+		if r := s.Get(m.Range); r != nil {
 			receivers = append(receivers, receiver{r, m.Kind == consensus.Append || m.Kind == consensus.AppendReply})
 		}
 	}
@@ -69,7 +69,7 @@ func (s *Set) PrefetchReceivers(messages []consensus.Message) {
 			r.prefetch(depth)
 			return
 		}
-		if r.prefetchSteady(depth); depth == 1 && r.keeping.stance() == rows.Unsettled {
+		if r.PrefetchSteady(depth); depth == 1 && r.keeping.stance() == rows.Unsettled {
 			prefetch.Between(&r.proving, &r.history.ring)
 		}
 	})

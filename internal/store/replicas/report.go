@@ -43,7 +43,11 @@ func (s *Set) reportOn(left Entries, limit int, keep func(Entry) bool, done func
 	stopped := func() { done(nil) }
 	next = func() {
 		if reports == nil {
-			reports = make([]stats.Report, 0, min(limit, len(left), s.Count()-s.rows.Count(rows.Following)))
+			room := 0
+			for range left[:min(limit, len(left))].replicas(keep) {
+				room++
+			}
+			reports = make([]stats.Report, 0, room)
 		}
 		turn := left[:min(len(left), ReportsPerTurn)]
 		for r := range prefetched(turn.replicas(keep)) {
@@ -64,7 +68,7 @@ func (s *Set) reportOn(left Entries, limit int, keep func(Entry) bool, done func
 func (s *Set) Report(id ranges.ID, done func(stats.Report, bool)) {
 	none := func() { done(stats.Report{}, false) }
 	s.Loop.Post(func() {
-		r := s.byID[id]
+		r := s.Get(id)
 		if r == nil {
 			none()
 			return

@@ -43,7 +43,7 @@ func (s *Set) ProposeWrite(e *serve.Evaluated) {
 		s.Route(e.Request)
 		return
 	}
-	r, priority := s.byID[p.Desc.ID], consensus.Soon
+	r, priority := s.Get(p.Desc.ID), consensus.Soon
 	prefetch.All([]*Replica{r}, (*Replica).prefetch)
 	if e.GetBackground() {
 		priority = consensus.Lazy

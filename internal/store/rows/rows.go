@@ -202,14 +202,6 @@ func (t *Table[T]) With(stance Stance) iter.Seq[T] {
 	return t.Where(func(_ Row, has Stance, _ ranges.NodeID) bool { return has == stance })
 }
 
-// Count returns how many rows have the stance.
-func (t *Table[T]) Count(stance Stance) (n int) {
-	for range t.With(stance) {
-		n++
-	}
-	return n
-}
-
 // Where yields the owners of the rows that pass the test. The test and the caller may set anything meanwhile, but not add or regroup a row.
 func (t *Table[T]) Where(test func(row Row, stance Stance, leader ranges.NodeID) bool) iter.Seq[T] {
 	return func(yield func(T) bool) {
