@@ -214,3 +214,61 @@ func TestTheSecondInLineDoesNotWaitForAFirstThatHasGoneQuiet(t *testing.T) {
 		t.Errorf("it has campaigned for %d ranges", third.loop.Counters.Campaigns-before)
 	}
 }
+
+func campaignsOf(nodes ...*node) (sum uint64) {
+	for _, n := range nodes {
+		sum += n.loop.Counters.Campaigns
+	}
+	return sum
+}
+
+func TestAFailedNodesRangesAllCampaignAtOnce(t *testing.T) {
+	c := newCrowd(t, 600)
+	c.serve(3 * time.Second)
+	before := campaignsOf(c.nodes[1])
+	cutOff(c.nodes[0])
+	for campaignsOf(c.nodes[1]) == before {
+		c.serve(step)
+	}
+	if started := int(campaignsOf(c.nodes[1]) - before); started != c.ranges {
+		t.Errorf("the successor began with %d campaigns of %d", started, c.ranges)
+	}
+}
+
+func TestAColdStartCampaignsOnlyAsFastAsItIsAnswered(t *testing.T) {
+	c := newCrowdOf(t, 3, 2000, func(int) (prefix byte, members []ranges.Replica) {
+		for id := range 3 {
+			members = append(members, ranges.Replica{ID: ranges.ReplicaID(id + 1), Node: ranges.NodeID(id + 1), Role: api.Role_ROLE_VOTER})
+		}
+		return 'k', members
+	})
+	for _, n := range c.nodes {
+		n.Peers.Hooks.Dispatch = func(*consensus.Message, *peer.Link) {}
+	}
+	if c.advance(time.Second); campaignsOf(c.nodes[0]) == 0 || int(campaignsOf(c.nodes[0])) > c.ranges/4 {
+		t.Errorf("with no answer, a node began %d campaigns in a second", campaignsOf(c.nodes[0]))
+	}
+	for _, n := range c.nodes {
+		n.Peers.Hooks.Dispatch = n.dispatch
+	}
+	began := c.now
+	if c.awaitLeases(c.nodes, c.ranges); c.now.Mono.Sub(began.Mono) > 2*time.Second {
+		t.Errorf("with answers, the leases took %v", c.now.Mono.Sub(began.Mono))
+	}
+}
+
+func TestAPeersLossAndReturnCostFewReviews(t *testing.T) {
+	c := newCrowd(t, 200)
+	holder, away := c.nodes[0], c.nodes[4]
+	c.advance(10 * time.Second)
+	before := holder.loop.Counters.Reviews
+	cutOff(away)
+	if c.advance(20 * time.Second); holder.loop.Counters.Reviews != before {
+		t.Errorf("the holder made %d reviews for a follower's loss", holder.loop.Counters.Reviews-before)
+	}
+	before, campaigns := away.loop.Counters.Reviews, campaignsOf(away)
+	away.muted, away.deaf = false, false
+	if c.advance(5 * time.Second); int(away.loop.Counters.Reviews-before) > c.ranges || campaignsOf(away) != campaigns {
+		t.Errorf("the follower returned with %d reviews and %d campaigns", away.loop.Counters.Reviews-before, campaignsOf(away)-campaigns)
+	}
+}

@@ -65,23 +65,12 @@ func (l *Link) TakesOldEntries(senders int, now clock.Mono) bool {
 }
 
 // AwaitsPings reports whether the node has just come back to a peer that has leases, and says that it is behind.
-// Its ranges then very likely have leaders, whose pings have yet to come. That stays so for as long as they keep coming.
-// It must run on each tick.
+// Its ranges then very likely have leaders, which are about to write to it.
 func (s *Set) AwaitsPings() bool {
 	now := s.loop.Now.Mono
-	s.pings.awaited = s.pings.awaited && now.Sub(s.pings.lastAt) < health.Silence || slices.ContainsFunc(s.Links, func(l *Link) bool {
+	return slices.ContainsFunc(s.Links, func(l *Link) bool {
 		// Its frames come a round trip before it counts as heard.
 		returning := now.Sub(l.returnedAt) < PingTime || l.Condition() == health.Silent && now.Sub(l.LatestAt) < health.Tick
 		return returning && l.Latest.Flags&health.Behind != 0 && l.Latest.Work.Leases > 0
 	})
-	return s.pings.awaited
 }
-
-// pings is a returned node's wait to hear from its ranges' leaders.
-type pings struct {
-	awaited bool
-	lastAt  clock.Mono
-}
-
-// NotePing follows a ping, or an append in its place, for a replica that was without a working leader.
-func (s *Set) NotePing() { s.pings.lastAt = s.loop.Now.Mono }

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"tallybrook.example/leasekeeper/internal/rules/health"
-	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
 func TestTheCatchUpWindowGrowsByWhatLandsUntilTheFollowerIsBusy(t *testing.T) {
@@ -19,23 +18,5 @@ func TestTheCatchUpWindowGrowsByWhatLandsUntilTheFollowerIsBusy(t *testing.T) {
 	}
 	if w.echoed(3, health.Busy); w.extra != 0 {
 		t.Errorf("it stays %d above its least for a busy follower", w.extra)
-	}
-}
-
-func TestAReturnedNodeAwaitsPingsWhileTheyKeepComing(t *testing.T) {
-	l := &Link{returnedAt: 1}
-	l.Latest.Flags, l.Latest.Work.Leases = health.Behind, 1
-	s := &Set{loop: new(loop.Loop), Links: Links{l}}
-	for range 3 * PingTime / health.Tick {
-		if s.loop.Now = s.loop.Now.Add(health.Tick); !s.AwaitsPings() {
-			t.Fatalf("it gave up after %v", s.loop.Now.Mono.Sub(l.returnedAt))
-		}
-		s.NotePing()
-	}
-	if s.loop.Now = s.loop.Now.Add(health.Silence); s.AwaitsPings() {
-		t.Error("it awaits pings that have stopped")
-	}
-	if s.NotePing(); s.AwaitsPings() {
-		t.Error("a ping with no return holds its campaigns back")
 	}
 }

@@ -25,7 +25,6 @@ type Set struct {
 	Self       Self
 	Links      Links
 	Heartbeats *heartbeat.Set
-	pings      pings
 	news       news
 	Claims     Claims
 	// Epoch counts the streaks of promises that peers have begun for this process.

@@ -4,19 +4,18 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
-	"tallybrook.example/leasekeeper/internal/store/consensus"
 )
 
 // A failed node's ranges all campaign at once, since there are only as many as it had leases. Other campaigns can
 // come from every replica of every node, as in a cold start. Those go through a window, so a node starts
 // them only as fast as its peers answer, and the queue that they make is short however slow the machines are.
-const (
-	campaignPlaces = 128
-	// Nearly all the campaigns of a node that awaits its leaders' pings are needless.
-	returnedPlaces = 4
-)
+//
+// The window narrows with each campaign that finds another leader, and widens with any other. So
+// a node that has been away starts few, and one in a cluster that has no leaders doubles them in each round.
+const leastCampaigns, firstCampaigns, mostCampaigns = 4, 16, 128
 
 // campaignWindow has the campaigns that are under way.
 type campaignWindow struct {
@@ -24,7 +23,7 @@ type campaignWindow struct {
 	underWay []campaignPlace
 }
 
-// campaignPlace is taken until its replica knows a leader, or for the time of one election.
+// campaignPlace is taken until its replica knows a leader, or its voters have had time to answer.
 type campaignPlace struct {
 	replica *Replica
 	until   clock.Mono
@@ -32,10 +31,12 @@ type campaignPlace struct {
 
 func (w *campaignWindow) room() int { return max(w.places-len(w.underWay), 0) }
 
-// sizeCampaignWindow runs on each tick, and when peers change.
-func (s *Set) sizeCampaignWindow() {
-	if s.campaigns.places = campaignPlaces; s.Peers.AwaitsPings() {
-		s.campaigns.places = returnedPlaces
+// ended sizes the window by the outcome of self's campaign. leader is zero if it has yet to find one.
+func (w *campaignWindow) ended(self, leader ranges.ReplicaID) {
+	if leader == 0 || leader == self {
+		w.places = min(w.places+1, mostCampaigns)
+	} else {
+		w.places = max(w.places-1, leastCampaigns)
 	}
 }
 
@@ -43,10 +44,17 @@ func (s *Set) sizeCampaignWindow() {
 func (s *Set) releaseCampaigns() {
 	w := &s.campaigns
 	w.underWay = slices.DeleteFunc(w.underWay, func(p campaignPlace) bool {
-		return s.Loop.Now.Mono >= p.until || p.replica.Group.Standing().Leader != 0
+		leader := p.replica.Group.Standing().Leader
+		over := leader != 0 || s.Loop.Now.Mono >= p.until
+		if over {
+			w.ended(p.replica.Self, leader)
+		}
+		return over
 	})
-	awaited := s.refused.release(awaitedCampaigns, w.room())
-	s.refused.release(otherCampaigns, w.room()-awaited)
+	released := s.refused.release(awaitedCampaigns, w.room())
+	if released += s.refused.release(otherCampaigns, w.room()-released); released+len(w.underWay) == 0 {
+		w.places = firstCampaigns
+	}
 }
 
 // admitCampaign reports whether the replica may campaign now, and gives it a place if it needs one.
@@ -58,13 +66,8 @@ func (r *Election) admitCampaign(reason keeper.Reason) bool {
 	case w.room() == 0:
 		return false
 	default:
-		w.underWay = append(w.underWay, campaignPlace{r.Replica, now.Add(keeper.ElectionTime + s.Peers.Self.Lag.TimeoutExtension())})
+		trip := r.farthestTrip() + s.Peers.Self.Lag.Latest
+		w.underWay = append(w.underWay, campaignPlace{r.Replica, now.Add(2*trip + health.Tick)})
 	}
 	return true
-}
-
-// findsLeader reports whether m shows a follower that has none a leader that was there all along, and not one that it has just elected.
-func (r *Election) findsLeader(m *consensus.Message) bool {
-	elected := r.keeping.reason == keeper.NoLeader && m.From == r.candidate
-	return (m.Kind == consensus.Ping || m.Kind == consensus.Append) && !elected
 }

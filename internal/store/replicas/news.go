@@ -15,7 +15,7 @@ func (s *Set) PeersChanged(changes []peer.Change) {
 	var turned, lost, others []ranges.NodeID
 	now := s.Loop.Now.Mono
 	wake := now
-	if s.sizeCampaignWindow(); s.Peers.AwaitsPings() {
+	if s.Peers.AwaitsPings() {
 		wake = now.Add(peer.PingTime)
 	}
 	for _, c := range changes {

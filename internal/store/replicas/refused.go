@@ -5,6 +5,7 @@ import (
 
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
+	"tallybrook.example/leasekeeper/internal/store/rows"
 )
 
 // A queue holds the replicas that wait for one allowance of the keeper's budget.
@@ -31,16 +32,17 @@ func (all *refused) add(q queue, r *Replica) {
 	}
 }
 
-// release has the keeper look again at up to limit replicas, and returns how many there were.
-func (all *refused) release(q queue, limit int) int {
-	released := all[q][:min(limit, len(all[q]))]
-	for _, r := range released {
-		r.keeping.queued[q] = false
-		r.Poke()
+// release has the keeper look again at up to limit replicas, and returns how many there were. It passes
+// over those that have since found a leader to follow, as four in five do in a cold start.
+func (all *refused) release(q queue, limit int) (released int) {
+	for ; released < limit && len(all[q]) > 0; all[q][0], all[q] = nil, all[q][1:] {
+		r := all[q][0]
+		if r.keeping.queued[q] = false; r.keeping.stance() != rows.Following {
+			r.Poke()
+			released++
+		}
 	}
-	clear(released)
-	all[q] = all[q][len(released):]
-	return len(released)
+	return released
 }
 
 // postpone queues a decision that the budget did not allow. It returns when to look again if no release comes first.
