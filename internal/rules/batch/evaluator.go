@@ -20,6 +20,8 @@ type Evaluator struct {
 	UnixMilli int64
 	// Stage is that of the next batch. Run sets it back to Plain.
 	Stage Stage
+	// SameView means that the next batch has the view of the last, unchanged, and so may use what that has looked up. Run sets it back.
+	SameView bool
 	// Writer stands for the next batch's request, as in api.Post.
 	Writer uint64
 	// Books is the range's, as of the next batch.
@@ -73,7 +75,10 @@ var (
 //
 // The next Run overwrites resp.Result, unless Keep is called first.
 func (e *Evaluator) Run(b *api.Batch, view View, bounds keys.Span, revision int64, resp *api.Response) error {
-	e.data.reset(view)
+	if !e.SameView || !e.data.onlyRead() {
+		e.data.reset(view)
+	}
+	e.SameView = false
 	e.data.recording = b.ConditionsFirst
 	e.results.release(false)
 	e.bounds, e.revision, e.lone, e.deleted, e.at = bounds, revision, lone(b), 0, 0

@@ -42,6 +42,11 @@ func (o *overlay) reset(view View) {
 	o.scratch.release(false)
 }
 
+// onlyRead reports whether the overlay still shows its view as that is.
+func (o *overlay) onlyRead() bool {
+	return o.view != nil && !slices.ContainsFunc(o.entries, func(e *entry) bool { return e.written })
+}
+
 func (o *overlay) search(key []byte) (int, bool) {
 	return slices.BinarySearchFunc(o.entries, key, func(e *entry, key []byte) int { return bytes.Compare(e.key, key) })
 }

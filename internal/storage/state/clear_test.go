@@ -16,7 +16,7 @@ func (n *node) leavePart(group string) (key string) {
 	r.savePart(api.Space_SPACE_USER, record)
 	n.w.Store(r.effects)
 	must(n.t, n.w.Commit())
-	return string(partKey(api.Space_SPACE_USER, record))
+	return string(new(reader).partKey(api.Space_SPACE_USER, record))
 }
 
 // behindBadBlock returns a node on which a bad block of another range's request IDs comes before a part

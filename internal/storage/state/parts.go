@@ -17,8 +17,10 @@ import (
 // request IDs does the same for its parts.
 const partsBucket bucket = batch.MaxIDMilli >> bucketBits
 
-func partKey(space api.Space, r *txn.Record) []byte {
-	return append(partsBucket.appendGroup(nil, space, r.Group), r.ID[:]...)
+// partKey returns a key that lasts until the reader's next lookup.
+func (r *reader) partKey(space api.Space, of *txn.Record) []byte {
+	r.view.buf.lo = append(partsBucket.appendGroup(r.view.buf.lo[:0], space, of.Group), of.ID[:]...)
+	return r.view.buf.lo
 }
 
 // partIn verifies the checksum of a part's stored value, and returns its encoded record.
@@ -125,7 +127,7 @@ func (e *Evaluator) ImportPart(record *txn.Record, now clock.Wall) (Evaluation, 
 }
 
 func (r *reader) savePart(space api.Space, record *txn.Record) {
-	key := partKey(space, record)
+	key := r.partKey(space, record)
 	r.record = appendRecord(r.record[:0], key, batch.Record{Value: record.Encode(), Version: 1})
 	r.effects = r.effects.add(setEffect, key, r.record)
 }
@@ -140,6 +142,8 @@ type stepData struct {
 	out       *Evaluation
 	// triedBytes is the size of the results.
 	triedBytes int
+	// evaluated means that the reader's evaluator has run a batch for this step.
+	evaluated bool
 }
 
 func (d *stepData) Recall() (txn.Memory, error) {
@@ -180,6 +184,7 @@ func (d *stepData) evaluate(b *api.Batch, stage batch.Stage) (*api.Response, err
 	e, r, resp := d.evaluator, d.reader, &api.Response{Revision: d.evaluator.revision}
 	defer r.evaluator.Keep()
 	r.evaluator.UnixMilli, r.evaluator.Stage = d.now.UnixMilli(), stage
+	r.evaluator.SameView, d.evaluated = d.evaluated && stage == batch.Committing, true
 	return resp, r.evaluator.Run(batch.Whole(b), batch.Guard(d.pendingView, e.lost), e.desc.Span, e.revision+1, resp)
 }
 
@@ -204,13 +209,13 @@ func (d *stepData) record(step *api.Step, decision *txn.Decision) (err error) {
 	r, space, resp := d.reader, d.evaluator.desc.Space, d.out.Response
 	resp.Result, resp.Vote = new(api.BatchResult), decision.Vote
 	for _, record := range decision.Drop {
-		r.effects = r.effects.add(deleteEffect, partKey(space, record), nil)
+		r.effects = r.effects.add(deleteEffect, r.partKey(space, record), nil)
 	}
 	if decision.Save != nil {
 		r.savePart(space, decision.Save)
 	}
 	if decision.Forget {
-		r.effects = r.effects.add(deleteEffect, partKey(space, decision.Save), nil)
+		r.effects = r.effects.add(deleteEffect, r.partKey(space, decision.Save), nil)
 	}
 	if decision.Remember {
 		r.record, err = appendIDRecord(r.record[:0], step.Digest, resp)

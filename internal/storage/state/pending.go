@@ -15,6 +15,8 @@ type pending struct {
 	// changes has them all, oldest first, and forgotten counts those that came before.
 	changes   []pendingChange
 	forgotten int
+	// room is all the memory that changes is a part of.
+	room []pendingChange
 	// latest has the position of the last change to each of the store's keys, counting the forgotten
 	// ones. It is not ordered, since every write looks keys up and few scan.
 	latest map[string]int
@@ -38,6 +40,15 @@ func (p *pending) add(c pendingChange) {
 		p.latest = map[string]int{}
 	}
 	p.latest[c.name()] = p.forgotten + len(p.changes)
+	if n := len(p.changes); n == cap(p.changes) {
+		if 2*n >= len(p.room) {
+			p.room = make([]pendingChange, max(3*n, smallPending))
+		}
+		// In the same room, the two do not overlap.
+		moved := p.room[:copy(p.room, p.changes)]
+		clear(p.changes)
+		p.changes = moved
+	}
 	p.changes = append(p.changes, c)
 }
 
@@ -70,9 +81,9 @@ func (p *pending) forget(through uint64) {
 	}
 	if len(p.changes) == 0 {
 		if p.forgotten > smallPending {
-			p.latest, p.changes = nil, nil // A map never shrinks.
+			p.latest, p.room = nil, nil // A map never shrinks.
 		}
-		p.forgotten = 0
+		p.changes, p.forgotten = p.room[:0], 0
 	}
 }
 
