@@ -144,9 +144,6 @@ func (d *Driver) prepare(r *run, size int) {
 			d.intake.add(p.group, r.began)
 		}
 	}
-	if r.ofLegs {
-		d.forgets.giveTo(r)
-	}
 	d.mu.Unlock()
 	d.vouchIfLarge(r, size)
 	r.mu.Lock()

@@ -4,13 +4,14 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
 
 const (
 	// maxForgotten bounds the records that one step forgets.
 	maxForgotten = 1024
-	// passingFlushes is how many calls of Flush a leg's record waits for a prepare that goes to its range. A node makes
+	// passingFlushes is how many calls of Flush a leg's record waits for a step that goes to its range. A node makes
 	// them in half a second, which is well within a holder's patience.
 	passingFlushes = 10
 )
@@ -29,7 +30,7 @@ type forgets struct {
 	resolvedBy int64
 }
 
-// passingLegs are forgotten by the next step that prepares a leg in their range, and so cost no entry of their own.
+// passingLegs are forgotten by the next step for a leg in their range, and so cost no entry of their own.
 type passingLegs struct {
 	rangeName string
 	names     []*api.PartName
@@ -60,13 +61,13 @@ func (f *forgets) add(r *run, p *part) {
 	step.Forget = append(step.Forget, slices.Clone(r.id[:]))
 }
 
-// giveTo moves to the prepares of a run of legs whatever their ranges have to forget.
-func (f *forgets) giveTo(r *run) {
-	for i := range r.parts {
-		if legs := f.ofRange[r.parts[i].rangeName]; legs != nil && len(legs.names) > 0 {
-			r.parts[i].prepare.AlsoForget, legs.names = legs.names, nil
-			r.caller.After = max(r.caller.After, f.resolvedBy)
-		}
+// forgetInPassing adds to a leg's step, which is about to be sent, whatever its range has to forget.
+func (d *Driver) forgetInPassing(rangeName string, req *api.Request) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if legs := d.forgets.ofRange[rangeName]; legs != nil && len(legs.names) > 0 {
+		batch.StepOf(req.Batch).AlsoForget, legs.names = legs.names, nil
+		req.After = max(req.After, d.forgets.resolvedBy)
 	}
 }
 

@@ -170,6 +170,9 @@ func (r *run) next(i int, verdict api.Verb) *api.Request {
 	if step.Verb == api.Verb_VERB_PREPARE {
 		req.After = r.caller.After
 	}
+	if r.ofLegs {
+		r.driver.forgetInPassing(p.rangeName, req)
+	}
 	if req.Caller = r.caller.GetCaller(); i == 0 && step.Verb == api.Verb_VERB_PREPARE {
 		req.RecoveryEpoch, req.ProvedEpoch = r.caller.RecoveryEpoch, r.caller.ProvedEpoch // They are about the first key.
 	}

@@ -58,6 +58,7 @@ var plantedBugs = []struct{ name, file, right, wrong, caught string }{
 	{"the last leg is forgotten as it decides", "rules/txn/step.go", "step.Last && step.Verb == api.Verb_VERB_COMMIT", "step.Last", byLegs},
 	{"a leg is forgotten as it commits, with another still open", "gateway/transact/last.go", "r.othersHave(leg, txn.Committed)", "r.parts[leg].standing() == txn.Prepared", byLegs},
 	{"a leg is forgotten as it commits, below another's commit", "gateway/transact/last.go", " && r.latest() <= int64(r.poll.CommitTime())", "", byLegs},
+	{"legs are forgotten in passing below another's commit", "gateway/transact/forget.go", "req.After = max(req.After, d.forgets.resolvedBy)", "", byLegs},
 	{"a leg's floor is not escrowed", "rules/txn/prepare.go", "case len(open) == 0:", "case true:", byLegs},
 	{"a leg does not lock its ID", "rules/account/outline.go", "\to.put(id)\n", "", byLegs},
 	{"a capture does not lock its hold", "rules/account/outline.go", "case terms.GetHeld() > 0:\n\t\to.put(o.withID(OpenHolds, leg.Hold), o.due(terms.ExpiresUnixMilli, leg.Hold))", "case terms.GetHeld() > 0:", byLegs},
