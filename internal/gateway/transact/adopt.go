@@ -2,6 +2,7 @@ package transact
 
 import (
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
@@ -10,8 +11,8 @@ import (
 // a busy account would abort all that waited in it, and each abort would add to the backlog. So the holder of an overdue
 // leg begins with the first part, whose node is nearly always the driver, and goes on only if that node is not driving.
 //
-// An open leg holds up only what needs its ID, its hold or its money. Other parts may have a whole key group
-// locked, so they get no such patience.
+// An open leg holds up only what needs its ID, its hold or its money, and a transfer's claim only another claim
+// to the same key. Other parts may have a busy key group locked, so they get no such patience.
 
 // adoption is a run that a leaseholder has asked for.
 type adoption struct {
@@ -23,7 +24,8 @@ type adoption struct {
 // it gives up after a while, so the caller must ask again. If the record is only overdue, and
 // keeps no older transaction waiting, it may be left to its own driver.
 func (d *Driver) Finish(record *txn.Record, onlyOverdue bool) {
-	a := adoption{identity{record.ID, record.Digest}, onlyOverdue && batch.LegOf(record.Part) != nil}
+	ofTransfer := batch.LegOf(record.Part) != nil || account.IsClaim(record.Group)
+	a := adoption{identity{record.ID, record.Digest}, onlyOverdue && ofTransfer}
 	if d.isStuck(a.identity) {
 		return
 	}

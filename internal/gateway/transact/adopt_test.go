@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
@@ -70,4 +71,13 @@ func TestTransfersAreRefusedForTheAgeOfAnAccountsBacklogAndNotForItsLength(t *te
 		t.Errorf("a transfer behind a late backlog got %v", s.outcome)
 	}
 	s.expectSent("")
+}
+
+func TestOnlyTheLegsAndClaimsOfATransferWaitForItsDriver(t *testing.T) {
+	for group, want := range map[string]string{account.RefKey("order-1"): "", "a/{00000000~reversed/name": "", "stock}": "INQUIRE a/{00000000} INQUIRE b/{00000001}"} {
+		_, holder, record := slowTransfer(t)
+		record.Group, record.Part = []byte(group), &api.Part{Batch: new(api.Batch)}
+		holder.Finish(record, true)
+		holder.expectSent(want)
+	}
 }

@@ -116,8 +116,9 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 	for i, part := range t.Parts {
 		r.parts[i].prepare = &api.Step{Part: part, Groups: groups, BeganUnixMilli: req.Id.UnixMilli - int64(given.WaitedMillis)}
 	}
-	if r.ofLegs = allLegs(&t); r.ofLegs {
+	if r.ofLegs = batch.LegOf(t.Parts[0]) != nil; r.ofLegs {
 		for i := range r.parts {
+			r.parts[i].leg = batch.LegOf(t.Parts[i]) != nil
 			r.parts[i].rangeName, r.parts[i].abroad = d.rangeOf(groups[i])
 		}
 	}

@@ -20,13 +20,17 @@ const (
 // lastLeg returns the part of a transfer that is to be asked last, or none. The caller holds mu.
 func (d *Driver) lastLeg(parts []part) int {
 	busiest, most := none, busyVotes-1
-	far, abroad := none, 0
+	far, abroad, final := none, 0, none
 	for i := range parts {
-		if votes := d.intake.awaited(parts[i].group); votes > most {
-			busiest, most = i, votes
-		}
 		if parts[i].abroad {
 			far, abroad = i, abroad+1
+		}
+		if !parts[i].leg {
+			continue
+		}
+		final = i
+		if votes := d.intake.awaited(parts[i].group); votes > most {
+			busiest, most = i, votes
 		}
 	}
 	switch {
@@ -34,10 +38,10 @@ func (d *Driver) lastLeg(parts []part) int {
 		return none
 	case busiest != none:
 		return busiest
-	case abroad == 1:
+	case abroad == 1 && parts[far].leg:
 		return far // One distant commit and two near ones take no longer than two distant ones.
 	case len(d.running) >= busyCalls:
-		return len(parts) - 1
+		return final
 	}
 	return none
 }

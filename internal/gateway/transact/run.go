@@ -25,7 +25,7 @@ type run struct {
 	// last is the part that is prepared only once all the others have voted yes, or none. None of those can
 	// then be aborted until it has voted no, so they all hold their locks while it is tried.
 	last int
-	// ofLegs means that the run is a caller's, and that all its parts are legs of a transfer.
+	// ofLegs means that the run is a caller's, and is a transfer: its first part is a leg, and the others are legs or claims.
 	ofLegs bool
 	// unlessDriven is as in an adoption.
 	unlessDriven bool
@@ -45,9 +45,9 @@ type run struct {
 // part is what a run knows of one part.
 type part struct {
 	group []byte
-	// rangeName and abroad are by Config.RangeOf, and are set only in a run of legs.
-	rangeName string
-	abroad    bool
+	// These are set only in a transfer. rangeName and abroad are by Config.RangeOf.
+	rangeName   string
+	abroad, leg bool
 	// counted means that the driver's intake awaits its vote, and forgets that its commit was sent as the last.
 	counted, forgets bool
 	// prepare is the caller's part, until it has been sent.
@@ -151,7 +151,7 @@ func (r *run) next(i int, verdict api.Verb) *api.Request {
 		return nil
 	case step != nil:
 		step.Verb, p.prepare = api.Verb_VERB_PREPARE, nil
-		step.Last = i == r.last && r.ofLegs
+		step.Last = i == r.last && p.leg
 	case i > 0 && r.asksFirst(), verdict == p.sent, verdict == api.Verb_VERB_FORGET, !r.poll.Needs(i, verdict):
 		return nil
 	case verdict == api.Verb_VERB_INQUIRE && p.sent == api.Verb_VERB_PREPARE && p.failure == nil:

@@ -4,21 +4,15 @@ import (
 	"slices"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
 
 // The legs of a transfer that share a range need no votes, since one entry can post them all. Whatever keeps it
 // from doing so is left to the two phases, which can wait for other parts and tell which leg has failed.
 
-// allLegs reports whether t is a transfer.
-func allLegs(t *api.Transaction) bool {
-	return !slices.ContainsFunc(t.Parts, func(p *api.Part) bool { return batch.LegOf(p) == nil })
-}
-
 // together reports whether the run's parts are legs that seem to be in one range. The holder makes sure.
 func (r *run) together() bool {
-	return r.ofLegs && len(r.parts) > 1 && !slices.ContainsFunc(r.parts[1:], func(p part) bool { return p.rangeName != r.parts[0].rangeName })
+	return r.ofLegs && len(r.parts) > 1 && !slices.ContainsFunc(r.parts[1:], func(p part) bool { return !p.leg || p.rangeName != r.parts[0].rangeName })
 }
 
 // postTogether sends all the legs to the first one's holder, and calls otherwise unless that answers the caller.

@@ -97,6 +97,9 @@ func isRefKey(key []byte) bool {
 	return prefixed && len(hash) == 2*sha256.Size && isHex(hash)
 }
 
+// IsClaim reports whether key is that of a reference, or lists a transfer's reversals.
+func IsClaim(key []byte) bool { return isRefKey(key) || bytes.Contains(key, []byte(ReversalsPart)) }
+
 func isHex(text []byte) bool { return len(bytes.TrimLeft(text, "0123456789abcdef")) == 0 }
 
 // MaxRefs is the most references that a transfer has.

@@ -90,8 +90,10 @@ type legsCall struct {
 	id, name string
 	amounts  map[string]int64
 	payer    string
-	results  *api.TransactionResult
-	denied   bool
+	// claim is the key of its reference, if it has one.
+	claim   string
+	results *api.TransactionResult
+	denied  bool
 }
 
 func newLegsModel(seed uint64) *legsModel {
@@ -221,7 +223,9 @@ func (m *legsModel) save(r *txn.Record, now clock.Timestamp) {
 		m.histories[r.ID] = h
 	}
 	if _, voted := m.parts[m.stepping]; !voted {
-		h.voted, h.day = max(h.voted, now), max(h.day, m.unixMilli/dayMillis)
+		if h.voted = max(h.voted, now); account.IsGroup(r.Group) {
+			h.day = max(h.day, m.unixMilli/dayMillis)
+		}
 	}
 	if m.parts[m.stepping] = r.Encode(); r.Open() {
 		return
@@ -288,6 +292,11 @@ func (m *legsModel) call() {
 		t.Parts = append(t.Parts, &api.Part{Commuting: true, Batch: batch.Calling(&api.LedgerOp{Account: []byte(group), Call: &api.LedgerOp_Leg{Leg: leg}})})
 	}
 	m.random.Shuffle(len(order), func(i, j int) { t.Parts[i], t.Parts[j] = t.Parts[j], t.Parts[i] })
+	if m.random.IntN(4) == 0 {
+		c.claim = account.RefKey(c.name)
+		put := &api.Op{Op: &api.Op_Put{Put: &api.Put{Key: []byte(c.claim), Value: []byte(c.name)}}}
+		t.Parts = append(t.Parts, &api.Part{Batch: &api.Batch{ThenOps: []*api.Op{put}}})
+	}
 	c.req = &api.Request{
 		Id:    &api.RequestID{UnixMilli: modelUnixMilli, Nonce: binary.BigEndian.AppendUint64(make([]byte, 8), uint64(len(m.calls)))},
 		Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Transaction{Transaction: t}}}},
@@ -391,7 +400,7 @@ func (m *legsModel) judge() {
 	captured, used := map[string]bool{}, map[string]bool{}
 	for _, c := range m.calls {
 		posted := 0
-		for i, part := range batch.TransactionOf(c.req.Batch).Parts {
+		for i, part := range batch.TransactionOf(c.req.Batch).Parts[:len(c.amounts)] {
 			group := string(batch.LegOf(part).Account)
 			for key, record := range m.keys {
 				seq, isEntry := strings.CutPrefix(key, keyOf(group, account.Entries))
@@ -412,6 +421,9 @@ func (m *legsModel) judge() {
 		}
 		if posted != 0 && (posted != len(c.amounts) || c.denied) || posted == 0 && c.results != nil {
 			m.fail("call %s has %d of its %d legs, and was told that it had no effect: %v; that it had committed: %v", c.name, posted, len(c.amounts), c.denied, c.results != nil)
+		}
+		if c.claim != "" && m.keys[c.claim].Exists() != (posted > 0) {
+			m.fail("call %s has %d legs, and its reference is %q", c.name, posted, m.keys[c.claim].Value)
 		}
 		if posted > 0 && c.payer != "" {
 			if captured[c.payer] {

@@ -51,7 +51,7 @@ var plantedBugs = []struct{ name, file, right, wrong, caught string }{
 	{"legs are forgotten once they have all voted", "gateway/transact/run.go", "if !resolved {", "if !resolved && !r.ofLegs {\n\t\treturn\n\t}\n\tif verdict = api.Verb_VERB_FORGET; false {", byLegs},
 	{"an overdue leg is left to a driver that has ended", "gateway/transact/adopt.go", "step.Digest}] == nil", "step.Digest}] == nil && false", byLegs},
 	{"the last leg decides before the others have voted", "gateway/transact/run.go", "i == r.last && !r.othersHave(i, txn.Prepared):", "false:", byLegs},
-	{"every leg decides", "gateway/transact/run.go", "i == r.last && r.ofLegs", "r.ofLegs", byLegs},
+	{"every leg decides", "gateway/transact/run.go", "i == r.last && p.leg", "p.leg", byLegs},
 	{"the last leg commits at the others' time", "rules/txn/step.go", "max(clock.Timestamp(s.CommitTime), d.Save.Time)", "clock.Timestamp(s.CommitTime)", byLegs},
 	{"the last leg commits on its own day", "rules/txn/step.go", "max(s.CommitDay, d.Save.Day)", "d.Save.Day", byLegs},
 	{"the last leg commits on the others' day", "rules/txn/step.go", "max(s.CommitDay, d.Save.Day)", "s.CommitDay", byLegs},
