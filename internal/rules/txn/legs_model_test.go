@@ -383,7 +383,7 @@ func (m *legsModel) walk() error {
 		if round == 20 {
 			return fmt.Errorf("%d parts stay for ever, with %d steps in flight", len(m.parts), len(m.inFlight))
 		}
-		for i := 0; i < 300 && len(m.inFlight) > 0; i++ {
+		for left := 300 + 4*len(m.inFlight); left > 0 && len(m.inFlight) > 0; left-- {
 			m.deliver(true)
 		}
 		m.flush()
