@@ -17,8 +17,13 @@ import (
 // replaces the entries by pointers. Only the last changes anything, and it does so only if the account is still as Pack found
 // it. So any number of nodes may retire one account at once, and any of them may stop at any point.
 
-// parcelBytes of entries end a parcel.
-const parcelBytes = 4 << 20
+// Crate gathers the blocks of many accounts. Programs have no use for it.
+type Crate interface {
+	// Add must not keep content.
+	Add(content []byte) retired.Place
+	// Full reports whether parcels should end with their present block.
+	Full() bool
+}
 
 // Parcel is some of an account's oldest entries on their way out of the cluster. Programs have no use for it.
 type Parcel struct {
@@ -32,43 +37,50 @@ type Parcel struct {
 	created, indexed int64
 	// moved is the account's fingerprint, extended by those of the entries that it lacked.
 	moved fingerprint
+	// archived means that the account has an archive.
+	archived bool
 }
 
-// Accounts yields the accounts whose key groups are in span, with the workload's. It ends after an error.
+// Accounts yields the accounts whose key groups are in span, and that have more than their newest entry or are damaged. It ends after an error.
 func (s Server) Accounts(ctx context.Context, span client.Span) iter.Seq2[Merchant, error] {
 	return func(yield func(Merchant, error) bool) {
 		for rest := span; !isEmpty(rest); {
-			// Any account that has entries to retire fills a longer page by itself.
-			page, err := s.l.scanOneRange(ctx, rest, client.ScanOptions{MaxKeys: 16, KeysOnly: true})
+			// One such read finds thousands, however large they are.
+			sums, resume, err := s.l.addUpOneRange(ctx, rest, LastDate)
 			if err != nil {
 				yield(Merchant{}, err)
 				return
 			}
-			for _, kv := range page.KeyValues {
-				if string(kv.Key) < rest.Start {
-					continue
+			var found []Merchant
+			for _, sum := range sums {
+				for i, number := range sum.Numbers {
+					m := Merchant{string(sum.Region), number}
+					damaged := sum.Damage != "" && i == len(sum.Numbers)-1
+					if end := client.Prefix(m.String()).End; damaged {
+						resume = min(cmp.Or(resume, end), end) // The sum has left out the accounts after it.
+					}
+					if damaged || sum.Seqs[i] > 1 {
+						found = append(found, m)
+					}
 				}
-				m, isAccount, next := merchantAt(string(kv.Key))
-				if rest.Start = next; isAccount && !yield(m, nil) {
+			}
+			for _, m := range found {
+				if (resume == "" || m.String() < resume) && !yield(m, nil) {
 					return
 				}
 			}
-			if page.Rest == nil {
+			if rest.Start = resume; resume == "" {
 				return
 			}
-			rest.Start = max(rest.Start, page.Rest.Start)
 		}
 	}
 }
 
-// Pack passes store the blocks of m's oldest entries that were committed before a time. It leaves the newest entry.
-// The parcel is nil if there are none. store must not keep its argument.
-func (s Server) Pack(ctx context.Context, m Merchant, before time.Time, store func(content []byte) retired.Place) (*Parcel, error) {
+// Pack puts into a crate m's oldest entries that were committed before a time. It leaves the newest entry.
+// The parcel is nil if there are none.
+func (s Server) Pack(ctx context.Context, m Merchant, before time.Time, into Crate) (*Parcel, error) {
 	k, p := m.keys(), &Parcel{in: s.l.history(m)}
-	if err := p.in.begin(ctx); err != nil {
-		return nil, err
-	}
-	h, found, err := p.in.readHead(ctx, client.Get(k.of(retiredKey)), client.Get(k.of(movedKey)))
+	h, found, err := p.in.readHead(ctx, client.Get(k.of(retiredKey)), client.Get(k.of(movedKey)), client.Get(k.of(shelvedKey)))
 	if err == nil {
 		p.index, err = m.parseIndex(found[0].Kvs)
 	}
@@ -78,44 +90,47 @@ func (s Server) Pack(ctx context.Context, m Merchant, before time.Time, store fu
 	if err != nil {
 		return nil, err
 	}
-	if p.created = h.created; len(found[0].Kvs) > 0 {
+	if p.created, p.archived = h.created, h.purged > 0 || len(found[2].Kvs) > 0; len(found[0].Kvs) > 0 {
 		p.indexed = found[0].Kvs[0].ModRevision
-		if err := p.in.clearArchive(ctx); err != nil { // An earlier Commit may have stopped halfway.
+		if err := p.clearArchive(ctx); err != nil { // An earlier Commit may have stopped halfway.
 			return nil, err
 		}
 	}
-	if err := p.fill(ctx, h.seq-1, before, store); err != nil || p.Entries == 0 {
+	if err := p.fill(ctx, h.seq-1, before, into); err != nil || p.Entries == 0 {
 		return nil, p.in.unlessRebuilt(ctx, err)
+	}
+	if err := p.in.begin(ctx); err != nil {
+		return nil, err
 	}
 	return p, nil
 }
 
 // fill takes the entries up to last that are old enough, and fit.
-func (p *Parcel) fill(ctx context.Context, last int64, before time.Time, store func([]byte) retired.Place) (err error) {
+func (p *Parcel) fill(ctx context.Context, last int64, before time.Time, into Crate) (err error) {
 	in, ages := p.in, ages{in: p.in, before: before}
 	var block []byte
-	var inBlock, size int64
+	var inBlock int64
 	flush := func() {
-		p.index.Add(block, inBlock, store)
+		p.index.Add(block, inBlock, into.Add)
 		block, inBlock = block[:0], 0
 	}
 	take := func(e storedEntry) error {
 		if old, err := ages.isOld(ctx, e); err != nil {
 			return err
-		} else if p.More = old && (size >= parcelBytes || p.Entries == partKeys); p.More || !old {
+		} else if p.More = old && (p.Entries == partKeys || p.Entries > 0 && inBlock == 0 && into.Full()); p.More || !old {
 			return errEnough
 		}
 		if err := p.count(e); err != nil {
 			return err
 		}
-		block, inBlock, size = retired.AppendEntry(block, e.value), inBlock+1, size+int64(len(e.value))
+		block, inBlock = retired.AppendEntry(block, e.value), inBlock+1
 		if len(block) >= retired.BlockBytes {
 			flush()
 		}
 		return nil
 	}
 	// Most accounts have nothing to retire, which one entry shows. The others often have only a few.
-	for first, count := p.index.Last()+1, int64(1); err == nil && first <= last; first, count = first+count, min(8*count, pageKeys) {
+	for first, count := p.index.Last()+1, int64(1); err == nil && first <= last; first, count = first+count, min(16*count, pageKeys) {
 		err = in.l.walk(ctx, in.m, in.scanGroup, in.scanArchive, first, min(first+count-1, last), take)
 	}
 	if err != nil && !errors.Is(err, errEnough) {
@@ -201,15 +216,18 @@ func (p *Parcel) Commit(ctx context.Context) (bool, error) {
 	if err != nil || !result.Succeeded || !result.Ops[1].Batch.Succeeded {
 		return false, err
 	}
-	return true, p.in.clearArchive(ctx)
+	return true, p.clearArchive(ctx)
 }
 
 // clearArchive deletes the archive's copies of the entries that the group has as retired.
 //
 // A recovery can take the group back without the archive, so the archive first gets a spare of the index.
 // However late the deletes arrive, a reader that misses an entry then finds it through the spare.
-func (in *history) clearArchive(ctx context.Context) error {
-	l, k := in.l, in.m.keys()
+func (p *Parcel) clearArchive(ctx context.Context) error {
+	if !p.archived {
+		return nil
+	}
+	in, l, k := p.in, p.in.l, p.in.m.keys()
 	w, err := in.m.readWhereabouts(ctx, in.scanGroup)
 	if err != nil {
 		return err

@@ -27,7 +27,9 @@ type coldMemory struct {
 	reads  atomic.Int64
 }
 
-func (c *coldMemory) store(content []byte) retired.Place {
+func (*coldMemory) Full() bool { return false }
+
+func (c *coldMemory) Add(content []byte) retired.Place {
 	c.blocks = append(c.blocks, bytes.Clone(content))
 	return retired.Place{Offset: int64(len(c.blocks) - 1)}
 }
@@ -69,7 +71,7 @@ func (a *ageing) post(count int) {
 }
 
 func (a *ageing) pack(l *Ledger) (*Parcel, error) {
-	return NewServer(l).Pack(a.t.Context(), shop, time.Now().Add(time.Hour), a.cold.store)
+	return NewServer(l).Pack(a.t.Context(), shop, time.Now().Add(time.Hour), &a.cold)
 }
 
 func (a *ageing) retire(l *Ledger) error {

@@ -20,10 +20,11 @@ import (
 )
 
 const (
-	// An object is stored once it has fullBytes or fullParcels. The packers that are then at work add up to 5 MiB each.
+	// An object is stored once it has fullBytes or fullParcels. The packers that are then at work add a block or two each.
 	fullBytes, fullParcels = 16 << 20, 8192
-	// packers read accounts, mostly on their own node. committers each wait for a round trip to another region.
-	packers, committers = 4, 128
+	// Packers and committers mostly wait. A node that is alone in its region asks another for the time before it answers
+	// its own reads. Each packer can have a page of 4 MiB.
+	packers, committers = 64, 256
 )
 
 var errSuperseded = errors.New("the policies have changed")
@@ -68,7 +69,7 @@ func (e *export) run(ctx context.Context, spans []client.Span) (done []client.Sp
 	defer func() { _ = packing.Wait() }() // Its functions return nil.
 	pacer := e.cfg.Admission.NewPacer()
 	start := func(j job) error {
-		if e.isFull() {
+		if e.Full() {
 			_ = packing.Wait()
 			if err := e.ship(ctx); err != nil {
 				return err
@@ -105,7 +106,17 @@ func (e *export) run(ctx context.Context, spans []client.Span) (done []client.Sp
 	}
 }
 
-func (e *export) isFull() bool {
+// Add is that of ledger.Crate.
+func (e *export) Add(block []byte) (at retired.Place) {
+	compressed := encoder().EncodeAll(block, nil)
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.content, at = retired.Seal(e.name, e.content, compressed)
+	return at
+}
+
+// Full is that of ledger.Crate.
+func (e *export) Full() bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return len(e.content) >= fullBytes || len(e.parcels) >= fullParcels
@@ -119,14 +130,7 @@ func (e *export) leave(span client.Span, why error) {
 }
 
 func (e *export) pack(ctx context.Context, j job) {
-	var compressed []byte
-	parcel, err := e.cfg.Books.Pack(ctx, j.account, e.before, func(block []byte) (at retired.Place) {
-		compressed = encoder().EncodeAll(block, compressed[:0])
-		e.mu.Lock()
-		defer e.mu.Unlock()
-		e.content, at = retired.Seal(e.name, e.content, compressed)
-		return at
-	})
+	parcel, err := e.cfg.Books.Pack(ctx, j.account, e.before, e)
 	if err != nil {
 		e.leave(j.span, fmt.Errorf("%s: %w", j.account.Name(), err))
 	} else if parcel != nil {

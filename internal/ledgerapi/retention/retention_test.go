@@ -235,3 +235,19 @@ func TestABadPolicyIsRefusedAndChangesNothing(t *testing.T) {
 		t.Errorf("they have left %+v and %v", r, left)
 	}
 }
+
+func TestADamagedAccountKeepsItsEntriesAndHoldsUpNoOther(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1)
+	for n := range 4 {
+		w.fill(ledger.Merchant{Region: "east", Number: uint32(n)}, 3, 0)
+	}
+	check(t, w.kv.Put(t.Context(), "east/{00000001}/balance", []byte("suspended")))
+	must(w.kv.Delete(t.Context(), "east/{00000002}/e/000000000002"))(t)
+	w.keep("", time.Hour)
+	w.advance(2 * time.Hour)
+	w.nodes[0].Pass(t.Context())
+	if status := must(w.books.Retention(t.Context()))(t).Nodes[0]; status.Entries != 4 || !strings.Contains(status.Obstacle, "is damaged") {
+		t.Errorf("the status is %+v", status)
+	}
+}
