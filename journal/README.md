@@ -176,6 +176,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [trial-balance](trial-balance.md) | Adding up every account at one moment, with no old versions |
 | [etcd-watch](etcd-watch.md) | How much of etcd's Watch the feed can serve |
 | [http-connections](http-connections.md) | HTTP/2, and a limit on connections that cuts no call |
+| [retention](retention.md) | Moving old entries to a bucket, and archiving in blocks |
 | [archive-and-tails](archive-and-tails.md) | Why a busy merchant's posts and a fee account's transfers waited for archiving |
 | [shared-gets](shared-gets.md) | One request for a client's identical reads, and where the client's CPU goes |
 | [sizing-pings](sizing-pings.md) | Answering gRPC's window-sizing pings late, and what each interface costs against etcd |

@@ -12,4 +12,6 @@ and the page faults of young processes. Those runs also made huge pages, which t
 
 With [cheaper deletes](../archive-and-tails.md), two runs gave 0.40 and 0.50. Cheaper posts raise the share.
 
+With [blocks](../retention.md#archiving-in-blocks), three runs gave 0.54 to 0.61, against 0.57 to 0.71 alternating with them. What is left is the copying of the bytes, and the IDs.
+
 **Test.** That assertion of `TestArchivingIsQuickAndCheap`, marked as `archiving-cost`. It fails outright if archiving takes more than posting, which is nearly twice the highest share seen.

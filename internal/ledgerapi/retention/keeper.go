@@ -206,11 +206,9 @@ func (k *Keeper) Call(ctx context.Context, call *api.RetentionCall) (_ *api.Rete
 
 // ask calls every node's Report. Those that do not answer have that as their obstacle.
 func (k *Keeper) ask(ctx context.Context, req *api.RetentionReportRequest) (reports, silent []*api.RetentionNode) {
-	wait := askFor
-	if deadline, set := ctx.Deadline(); set {
-		wait = min(wait, time.Until(deadline)/2)
-	}
-	ctx, cancel := context.WithTimeout(ctx, wait)
+	ctx, end := withinShare(ctx, 0.5)
+	defer end()
+	ctx, cancel := context.WithTimeout(ctx, askFor)
 	defer cancel()
 	var mu sync.Mutex
 	nodes := k.cfg.Nodes()

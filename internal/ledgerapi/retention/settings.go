@@ -154,11 +154,13 @@ func (k *Keeper) set(ctx context.Context, policy *api.RetentionPolicy) (_ *setti
 // every other check, and would then have the only copy of what that node has retired.
 func (k *Keeper) mark(ctx context.Context, url string) (*api.ColdPlace, error) {
 	place := &api.ColdPlace{Url: url, Marker: "marker-" + strings.ToLower(rand.Text())}
-	store, err := k.stores.at(url, promptly)
+	store, err := k.stores.at(url, patiently) // A bucket's first write can take seconds.
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ledger.ErrInvalid, err)
 	}
-	if err := store.Put(ctx, place.Marker, []byte(markerText)); err != nil {
+	writing, cancel := withinShare(ctx, 0.5)
+	defer cancel()
+	if err := store.Put(writing, place.Marker, []byte(markerText)); err != nil {
 		return nil, fmt.Errorf("%w: node %d cannot write there: %s", ledger.ErrColdUnavailable, k.cfg.Node, err.Error())
 	}
 	reports, silent := k.ask(ctx, &api.RetentionReportRequest{Probe: place})

@@ -88,14 +88,19 @@ func (s *stores) read(ctx context.Context, url string, at retired.Place) ([]byte
 	return decoder().DecodeAll(packed, nil)
 }
 
+// withinShare gives a step only a share of the caller's time. The caller should hear what has failed, and not merely that its time is up.
+func withinShare(ctx context.Context, share float64) (context.Context, context.CancelFunc) {
+	deadline, set := ctx.Deadline()
+	if !set {
+		return context.WithCancel(ctx)
+	}
+	return context.WithTimeout(ctx, time.Duration(share*float64(time.Until(deadline))))
+}
+
 // Read is that of ledger.Cold.
 func (k *Keeper) Read(ctx context.Context, account string, p retired.Pointer) ([]byte, error) {
-	if deadline, set := ctx.Deadline(); set {
-		// The caller should hear why, and not merely that its time is up.
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)*3/4)
-		defer cancel()
-	}
+	ctx, cancel := withinShare(ctx, 0.75)
+	defer cancel()
 	if block := k.pointers.get(p.Place); block != nil {
 		return block, nil
 	}
