@@ -49,7 +49,7 @@ A recovery can take the group back to before it got its pointers, while the arch
 `TestNoRecoveryOfTheGroupLosesAnEntryThatHasLeftIt` stops archivers and retirers at any write, delivers that write much later, and takes the group back to any moment. **It found a wrong answer in 4 of 900 seeds.**
 A spare from a lost history is right about the entry that was sought, and a page then ran on into entries that were lost. A read now stays within the stretch that left the group under one check. 2,500 seeds then passed.
 
-Of nine planted bugs, the tests caught seven. One of the others showed that a read after writing the spare was needless, and it was deleted. The other was the missing end of a stretch, whose seeds are now in the test.
+Of nine planted bugs, the tests caught seven. One of the others showed that a read after writing the spare was needless, and it was deleted. The other, reading past the end of a shelf, got a test of its own.
 
 ## Speed and size
 

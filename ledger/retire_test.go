@@ -257,3 +257,16 @@ func TestBlocksThatAnErasedAccountHasLeftAreNotItsSuccessors(t *testing.T) {
 	archiveAll(t, a.ledger())
 	a.wantEntries()
 }
+
+func TestAShelfCountsOnlyAsFarAsTheGroupSays(t *testing.T) {
+	a := &ageing{twoRanges: newTwoRanges(t)}
+	a.post(3)
+	archiveAll(t, a.ledger())
+	kept := len(a.group.writes)
+	a.post(5)
+	archiveAll(t, a.ledger())
+	a.takeGroupBack(kept)
+	a.post(5)
+	archiveAll(t, a.ledger())
+	a.wantEntries()
+}
