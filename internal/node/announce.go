@@ -27,8 +27,6 @@ const (
 	gossipTimeout                  = time.Second
 	// maxGossip is how many of the --join addresses one round asks, and how many others.
 	maxGossip = 8
-	// Every node's list goes stale at once, and each visit costs a handshake. So only about gossipers nodes act on that at a time.
-	gossipers = 30
 )
 
 // misrecorded reports whether the node's record has another address, or says that it is gone.
@@ -88,7 +86,8 @@ func (m *member) gossip(ctx context.Context) {
 			continue
 		}
 		pause = min(pause*3/2, maxGossipPause)
-		if !astray && m.compareEditions() && rand.N(max(m.tracker.View().Size(), 1)) >= gossipers {
+		// Every node's list goes stale at once, and each visit costs a handshake. So only a few act on that at a time.
+		if !astray && m.compareEditions() && rand.N(max(m.tracker.View().Size(), 1)) >= system.FewNodes {
 			continue
 		}
 		addrs := someOf(others, maxGossip)

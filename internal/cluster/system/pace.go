@@ -12,6 +12,13 @@ const perNode = 20 * time.Millisecond
 // Spacing returns the mean time between one node's routine reads, in a cluster of so many nodes.
 func Spacing(nodes int) time.Duration { return time.Duration(nodes) * perNode }
 
+// RetryPause returns the least pause between a node's attempts at a system range, in a cluster of so many nodes. All call
+// the same five replicas, which could never work off a backlog if each node retried as promptly as a client does.
+func RetryPause(nodes int) time.Duration { return Spacing(max(nodes-FewNodes, 0)) / 2 }
+
+// FewNodes can all call on one at once.
+const FewNodes = 30
+
 // Pace keeps the routine reads of the system ranges from growing with the cluster. Nodes learn of a change
 // from their peers' heartbeats, and read otherwise only so that some node is soon the first to know.
 // The zero value lets every read through.

@@ -49,6 +49,8 @@ type Config struct {
 	// Locate when it has no route. A client sends the request to a node instead.
 	Node  ranges.NodeID
 	Store Store
+	// SystemPause, if set, returns the least pause before a node retries a call to a system range. It is called under the router's lock.
+	SystemPause func() time.Duration
 
 	// Host is nil except in a simulation.
 	Host Host
