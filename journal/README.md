@@ -159,6 +159,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [storm-of-aborts](storm-of-aborts.md) | Why a backlog at a fee account aborted what waited in it, and how a holder tells a slow driver from a dead one |
 | [typed-legs](typed-legs.md) | Transfers that holders evaluate, one entry for the legs of a range, and why a transfer still costs five posts |
 | [books-that-close](books-that-close.md) | One effective date from the votes, sums by day at no cost to a post, and closed days in each range's state |
+| [payments](payments.md) | A record inside the entries, references and reversals as further parts, and holds that change |
 | [account-names](account-names.md) | A name is the region of account 0, so no key changes, and why a merchant is not one key group |
 | [batches](batches.md) | Calls across accounts, jobs that go range by range, and archiving at 50,000 posts a second |
 | [ledger-and-epochs](ledger-and-epochs.md) | How the ledger learns of a recovery |

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
@@ -309,4 +310,29 @@ func FuzzAnyAnnexIsARecordOrDamage(f *testing.F) {
 			t.Errorf("read %v, %v", record, err)
 		}
 	})
+}
+
+func TestAPaymentWhoseEntriesAreInTheBucketIsFoundRepeatedAndReversed(t *testing.T) {
+	w, cold, ctx := newTwin(t, whole), new(coldMemory), t.Context()
+	w.server.l.cold = cold
+	for _, m := range []Merchant{buyer, shop, fees} {
+		check(t, errorOf(w.books.Open(ctx, m, "EUR")))
+	}
+	check(t, errorOf(w.books.Post(ctx, buyer, Posting{ID: "deposit", Amount: 1000})))
+	check(t, errorOf(w.books.Transfer(ctx, labelled("a", 400, "r"))))
+	check(t, errorOf(w.books.Transfer(ctx, payment("newest", 100))))
+	for _, m := range []Merchant{buyer, shop, fees} {
+		parcel, err := w.server.Pack(ctx, m, w.now.Add(time.Hour), cold.store)
+		check(t, err)
+		check(t, errorOf(parcel.Commit(ctx)))
+	}
+	if left := w.keysUnder(t, buyer.keys().of(liveEntries)); len(left) != 1 {
+		t.Fatalf("%d entries have stayed", len(left))
+	}
+	check(t, errorOf(w.books.Transfer(ctx, labelled("a", 400, "r"))))
+	check(t, errorOf(w.books.Reverse(ctx, fees, "a", Transfer{ID: "b"})))
+	if p, err := w.books.GetTransferByRef(ctx, "r"); err != nil || p.Metadata["name"] != "Ada" || len(p.Reversals) != 1 {
+		t.Errorf("found %+v, %v", p, err)
+	}
+	check(t, errorOf(w.server.l.Reconcile(ctx, shop)))
 }
