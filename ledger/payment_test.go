@@ -322,7 +322,7 @@ func TestAPaymentWhoseEntriesAreInTheBucketIsFoundRepeatedAndReversed(t *testing
 	check(t, errorOf(w.books.Transfer(ctx, labelled("a", 400, "r"))))
 	check(t, errorOf(w.books.Transfer(ctx, payment("newest", 100))))
 	for _, m := range []Merchant{buyer, shop, fees} {
-		parcel, err := w.server.Pack(ctx, m, w.now.Add(time.Hour), cold.store)
+		parcel, err := w.server.Pack(ctx, m, w.now.Add(time.Hour), cold)
 		check(t, err)
 		check(t, errorOf(parcel.Commit(ctx)))
 	}

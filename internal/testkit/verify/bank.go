@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/testkit/bank"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
@@ -21,7 +22,10 @@ func (r *round) startBank(ctx context.Context, clients []*client.Client) (err er
 		books = append(books, ledger.New(kv))
 	}
 	// The seed is not drawn from the round's dice, so that it leaves the rest of the round as it is.
-	cfg := bank.Config{Merchants: r.cluster.Merchants, Regions: lab.Regions[:], Rate: r.opts.Rate / requestsPerTransfer, Seed: r.opts.Seed<<16 + uint64(r.number), Refunders: books}
+	cfg := bank.Config{Merchants: r.cluster.Merchants, Regions: lab.Regions[:], Rate: r.opts.Rate / requestsPerTransfer, Seed: r.opts.Seed<<16 + uint64(r.number)}
+	if clients[0].LedgerSupport() != api.LedgerSupport_LEDGER_SUPPORT_NONE {
+		cfg.Refunders = books // Otherwise the upgrade from release 0.4 is not final.
+	}
 	if r.bank, err = bank.Start(ctx, cfg, books...); err == nil {
 		r.banks = append(r.banks, r.bank)
 	}
