@@ -128,7 +128,7 @@ func TestARestoredStateExistedAndAnAlteredOneIsCaught(t *testing.T) {
 	const place = "east/~instant/"
 	must(kv.Delete(ctx, place+"link-2/0"))(t)
 	must(kv.Do(ctx, client.Batch{Then: []client.Op{client.Add(place+"{payee-0}/balance", -1)}}))(t)
-	must(kv.Delete(ctx, place+"ledger/{00000000~e/000000000001"))(t)
+	must(kv.DeleteRange(ctx, client.Prefix(place+"ledger/{00000000~e/")))(t) // Entry 1 is in a block there.
 	floor[1] += 1e6
 	_, err := traffic.Check(ctx, kv, floor)
 	for _, want := range []string{"in 4 of 16", "chain 0: it has write", "before the backup began", "was received", "entry 1 is missing"} {
