@@ -52,11 +52,14 @@ func (cl *Client) Now() clock.Mono { return cl.controller.now() }
 // Add queues a request under t, which must not be in use. It runs only after Start. Unless
 // Add refuses it, the job is run or refused, and must then see to it that t is finished.
 func (cl *Client) Add(t *Ticket, job Job, req *api.Request, now clock.Mono) *Refusal {
+	if surplus := len(req.Earlier) - LongestTrail; surplus > 0 {
+		req.Earlier = slices.Clone(req.Earlier[surplus:]) // Each takes far more memory than it would be charged.
+	}
 	size := req.SizeVT()
 	*t = Ticket{client: cl, job: job, class: classify(req, size), size: int64(size + requestOverhead)}
 	if !req.Background && req.Space == api.Space_SPACE_USER {
 		t.times = times{arrived: now, sender: time.Duration(req.WaitedMillis) * time.Millisecond}
-		t.times.earlier = slices.Clone(req.Earlier[max(len(req.Earlier)-LongestTrail, 0):])
+		t.times.earlier = slices.Clone(req.Earlier)
 	}
 	c := cl.controller
 	c.mu.Lock()

@@ -85,3 +85,13 @@ func TestARefusalNamesTheLimitThatHeldTheRequest(t *testing.T) {
 		t.Errorf("counted %v, and %d in all", got, n.Refusals())
 	}
 }
+
+func TestAQueuedRequestKeepsOnlyItsLatestAttempts(t *testing.T) {
+	n, req := newNode(t, 0), put(100)
+	for node := range uint32(1000) {
+		req.Earlier = append(req.Earlier, &api.Attempt{NodeId: node})
+	}
+	if n.add(n.NewClient(nil), "", req, 1); len(req.Earlier) != LongestTrail || req.Earlier[LongestTrail-1].NodeId != 999 {
+		t.Errorf("it keeps %v", req.Earlier)
+	}
+}

@@ -35,6 +35,24 @@ func TestARangeWithNoVoterToSpareGoesOnBesideOneThatCannotApply(t *testing.T) {
 		t.Fatalf("its backlog is %d bytes, and its strain %d", backlog, slow.Monitor.Strain())
 	}
 
+	// It works them off in parts, and saves no progress beyond what its engine has.
+	r := slow.Replicas.Get(theRange)
+	slow.loop.Admission.EndRound(admission.Round{Ended: c.now.Mono})
+	c.must(c.turn())
+	slow.pretendShortOfCPU(true)
+	c.await("the engine to rest", func() bool { return slow.applier.Bytes == 0 })
+	if r.Cursor.SaveProgress(&r.State); r.Cursor.DeferredQueue == nil || r.Cursor.Saved != slow.stored() {
+		t.Fatalf("entry %d is saved, and the engine has %d", r.Cursor.Saved, slow.stored())
+	}
+
+	// The log's files must outlast the reading of them.
+	r.Cursor.ApplyDeferred()
+	swept := false
+	if slow.applier.AfterLoads(func() { swept = true }); swept {
+		t.Error("segments may be removed before the writes have been read back")
+	}
+	c.await("the writes to be read back", func() bool { return swept })
+
 	// It then has to serve what it has read back from its log.
 	slow.pretendShortOfCPU(false)
 	c.advance(2 * apply.SweepTicks * health.Tick)
