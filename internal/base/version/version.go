@@ -53,7 +53,7 @@ const (
 	ShortTimeouts
 	// WholeGroups lets the surviving keys of a partly lost key group be taken out.
 	WholeGroups
-	// Tails lets nodes tell each other how promptly they work.
+	// Tails lets nodes tell each other how promptly they work, and that they are only in arrears.
 	Tails
 	// FencedCommits lets a leader log its acquisition while the last holder may still be serving, and lead a split's right half with no election.
 	FencedCommits
