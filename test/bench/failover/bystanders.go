@@ -17,7 +17,7 @@ const maxSamples = 1 << 20
 // bystanders is a ledger that times the calls for some of the merchants. It sees
 // a call from its start, and so not the load generator's own lag.
 type bystanders struct {
-	workload.Ledger
+	workload.Payments
 	present atomic.Pointer[sample]
 }
 
@@ -63,17 +63,17 @@ func (s *sample) record(m ledger.Merchant, post bool, began time.Time) {
 
 func (b *bystanders) Balance(ctx context.Context, m ledger.Merchant) (int64, error) {
 	defer b.present.Load().record(m, false, time.Now())
-	return b.Ledger.Balance(ctx, m)
+	return b.Payments.Balance(ctx, m)
 }
 
 func (b *bystanders) List(ctx context.Context, m ledger.Merchant, limit int) ([]ledger.Entry, error) {
 	defer b.present.Load().record(m, false, time.Now())
-	return b.Ledger.List(ctx, m, limit)
+	return b.Payments.List(ctx, m, limit)
 }
 
 func (b *bystanders) Post(ctx context.Context, m ledger.Merchant, p ledger.Posting) (ledger.Receipt, error) {
 	defer b.present.Load().record(m, true, time.Now())
-	return b.Ledger.Post(ctx, m, p)
+	return b.Payments.Post(ctx, m, p)
 }
 
 // percentile rounds up to a value that occurred, and is zero of none. It sorts times.

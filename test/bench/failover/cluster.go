@@ -80,7 +80,7 @@ func (c *cluster) underLoad(ctx context.Context, during func(*load) error) (work
 		return workload.Report{}, err
 	}
 	defer kv.Close()
-	l := &load{bystanders: &bystanders{Ledger: ledger.New(kv)}}
+	l := &load{bystanders: &bystanders{Payments: ledger.New(kv)}}
 	if l.Run, err = workload.Start(ctx, l.bystanders, cfg); err != nil {
 		return workload.Report{}, err
 	}

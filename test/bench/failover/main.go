@@ -59,7 +59,7 @@ func main() {
 	f.IntVar(&opts.ranges, "ranges", 12_000, "user ranges, a multiple of 3")
 	f.Var(&opts.rtt, "rtt", "round trips: east-central, east-west, central-west")
 	f.Float64Var(&opts.rate, "rate", 40_000, "ledger requests a second")
-	f.StringVar(&opts.profile, "profile", workload.Day.Name, "traffic profile: day or night")
+	f.StringVar(&opts.profile, "profile", workload.Day.Name, "traffic profile: day, night or marketplace")
 	f.Uint64Var(&opts.seed, "seed", 0, "decides the traffic and the moments of failure (default: a new one)")
 	f.DurationVar(&opts.hold, "hold", time.Second, "how long a failure goes on once every range has a lease again")
 	f.DurationVar(&opts.watch, "watch", 3*time.Second, "how long a trial goes on once the leases are home")
