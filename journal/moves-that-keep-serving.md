@@ -7,11 +7,11 @@ A holder stopped serving, logged a release and told its target to stand. Reads t
 ## The design
 
 The holder stops taking writes, and logs an early release, which only announces the move. It keeps its term and its support, since the target asks no voter about it. The target wins without the holder's vote, and logs its acquisition and the waiting writes behind
-[the fence](fenced-commits.md). When only the fence is left, it pings the holder. The holder stops, and its answer from the new term is its word, as any such message always was. So there is no new message.
+[the fence](fenced-commits.md). When it needs nobody else, it pings the holder. The holder stops, and its answer from the new term is its word, as any such message always was. So there is no new message.
 
 | Question | Choice | Why not otherwise |
 |---|---|---|
-| When the target pings | Once a majority has its entries, or at once if the holder is in another region | From there the word takes as long as the acknowledgements. To wait for those first would add a round trip to each write |
+| When the target pings | Once the holder's own acknowledgement would complete a majority, or at once if the holder is in another region | The first version waited for a majority without the holder, and so for the slower of two far voters. From another region the word takes as long as the acknowledgements, and to wait for those first would add a round trip to each write |
 | Where writes go | The holder redirects them with `moving` set, and the client keeps its route | A plain redirect takes the reads along, and they would then wait at the target. A client of 0.4 does that, and waits as it did before |
 | Open transactions | The holder keeps its locks until it stops | The first design moved such ranges the old way, which would have been most of a marketplace's. No lock can be taken or resolved by a commit meanwhile |
 | The target's appends | The holder keeps them, and takes them when it stops | The first version dropped them. The old holder then needed a probe to catch up, and two tests saw its transfer report late |

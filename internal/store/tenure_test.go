@@ -52,7 +52,7 @@ func TestWriteFollowsTheAcquisitionIntoTheLog(t *testing.T) {
 }
 
 func TestHolderServesReadsUntilItsTargetIsReadyToCommit(t *testing.T) {
-	c, holder := newCluster(t, voters(3)...)
+	c, holder := newCluster(t, voters(5)...)
 	target := c.other(holder)
 	c.advance(3 * time.Second)
 	holder.Replicas.Transfer(theRange, target.loop.Node, c.must)

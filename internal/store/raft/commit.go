@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 )
 
@@ -68,9 +69,9 @@ func (n *Node) Fence() { n.fenced = n.role == Leader }
 // Fenced reports whether the fence is up.
 func (n *Node) Fenced() bool { return n.fenced }
 
-// OnlyFenced reports whether the term's first entry would have committed but for the fence, once it is on this replica's disk.
-func (n *Node) OnlyFenced() bool {
-	return n.fenced && n.majority(func(m *member) bool { return m.id == n.self || m.match >= n.first })
+// AwaitsOnly reports whether a leader's first entry will be on a majority once it has been synced here and by the given voter.
+func (n *Node) AwaitsOnly(voter ranges.ReplicaID) bool {
+	return n.majority(func(m *member) bool { return m.id == n.self || m.id == voter || m.match >= n.first })
 }
 
 // LiftFence commits what has been acknowledged meanwhile.

@@ -13,7 +13,7 @@ import (
 
 // A move is an election, and takes two round trips. The holder takes no writes meanwhile, but as a rule it goes on
 // answering reads: it keeps its support, since nobody asks the voters about it, and the target's fence lets nothing
-// commit. The target pings it when only the fence is left. It then stops, and its answer from the new term is its word.
+// commit. The target pings it once it needs nobody else. It then stops, and its answer from the new term is its word.
 
 // handover is a replica's part in the planned moves of its range's lease. It outlives
 // a leadership, since a target that stands and loses ends that.
@@ -44,13 +44,11 @@ type heldTerm struct {
 }
 
 // mayServeOn is false for a holder whose word may be late, since the writes wait for it.
-func (r *Leadership) mayServeOn(target ranges.Replica) bool {
+func (r *Leadership) mayServeOn() bool {
 	s := r.set
 	me := &s.Peers.Self
 	prompt := !me.Slow() && !me.Lag.Starved && !me.Clogging.Degraded(s.Loop.Now.Mono)
-	// A target in another region calls for the word as soon as it has won, and then has this replica's acknowledgements.
-	acknowledged := len(r.Followers.Behind) == 0 || target.Region != r.Member(r.Self).Region
-	return prompt && acknowledged && r.dispensable() && r.Serving() && !r.ChangingRange && s.Loop.Version.Allows(version.FencedCommits)
+	return prompt && r.dispensable() && r.Serving() && !r.ChangingRange && s.Loop.Version.Allows(version.FencedCommits)
 }
 
 // dispensable reports whether an election should be as quick without this replica's vote. That takes all the other voters.
@@ -120,10 +118,11 @@ func (r *Leadership) awaitsWord() bool {
 	return r.Group.Fenced() && r.handover.invited() && s.Loop.Now.Mono.Sub(r.election.since) < keeper.SplitVoteTime && s.Peers.Reaches(r.takeover.Subject().Node)
 }
 
-// callForWord tells the holder that invited a fenced leader to stop, so that its word comes with the majority's acknowledgements or just after.
+// callForWord tells the holder that invited a fenced leader to stop, so that its word and its acknowledgement are the last
+// that the commit needs. From another region they take as long as anybody's.
 func (r *Leadership) callForWord() {
 	holder := r.Member(r.State.Lease.Holder.Replica)
-	if r.pingedAt == 0 && r.handover.invited() && !r.takeover.yielded && (holder.Region != r.Member(r.Self).Region || r.Group.OnlyFenced()) {
+	if r.pingedAt == 0 && r.handover.invited() && !r.takeover.yielded && (holder.Region != r.Member(r.Self).Region || r.Group.AwaitsOnly(holder.ID)) {
 		r.pingedAt = r.set.Loop.Now.Mono
 		r.Group.Ping(holder.ID)
 	}
