@@ -52,10 +52,46 @@ None of those 30 successors on 45 machines had campaigned twice for any range. S
 The kernel closes a crashed process's connections. A peer that sees that suspects it at once, and times it out as soon as three others have seen the same. That proves nothing, so the promises run their course, but the election and the commit now fit inside them.
 It reuses the rule for taking others' word, and has no false alarm from a hiccup. **It does nothing for a pause, a stalled disk, a cut or a machine that loses power.**
 
+Nor does it help a large process. The kernel frees memory before it closes connections, which with ordinary pages took 9 ms for 200 MB, 69 ms for 1 GB and 189 ms for 2 GB. From about 1 GB the timeout comes first.
+
 ### One stall no longer lengthens a busy node's timeout past 250 ms
 
 At full size one stalled sync had given a node 636 ms for a minute, and its 1,807 ranges were the last to fail over. It now takes two long gaps. The price is that a busy machine which keeps stalling for over 250 ms loses its leases twice, and not once.
 This was not measured on real machines.
+
+## An heir that stands on a neighbour's word: built, and not adopted
+
+The plan was for the fence to hide the promise behind an earlier election. [This patch](attempts/heir-stands-on-a-neighbours-word.patch) has three switches for that. With the first, an heir at home stands once one other node in its region misses the holder too.
+The second lowers a neighbour's timeout to 60 ms and leaves the promise at 100. The third sends neighbours each entry at once, since no relay could reach them in time.
+
+These are a write's median waits in the simulation, in ms, over eight seeds.
+
+| Fault | As landed | A neighbour's word | And 80 ms | And 60 ms | And entries at once |
+|---|---|---|---|---|---|
+| A pause | 212 | 203 | 226 | 207 | **178** |
+| A stalled disk | 218 | 218 | 194 | 177 | **176** |
+| An inbound cut | 249 | 223 | 237 | 225 | **218** |
+| A pause of only 75 ms | **113** | 113 | 209 | 199 | 159 |
+
+A shorter timeout gains nothing for a pause until the entries go at once, because the heir then stands before the relays come, and needs a second try.
+
+Real nodes agree. These are the worst waits of six trials each, from `test/bench/failover --parts loaded` with nine nodes, 12,000 ranges and 40,000 requests a second. Two clusters ran side by side on 16 cores each, and the builds took turns.
+The third and fourth trials had another seed. The later three builds also have other work on the cost of ranges. No request failed and no answer was wrong.
+
+| Build | Kill | Pause | Stalled disk |
+|---|---|---|---|
+| 1fd42def | 300, 245, 307, 1,071, 235, 231 | 323, 246, 310, 323, 327, 242 | 278, 274, 269, 204, 265, 228 |
+| As landed | 305, 218, 281, 320, 221, 232 | 313, 276, 321, 429, 303, 259 | 285, 263, 287, 221, 288, 257 |
+| A neighbour's word | 223, 260, 265, 343, 205, 213 | 329, 279, 343, 243, 280, 248 | 265, 315, 273, 293, 254, 255 |
+| All three switches | 218, 215, 242, 327, 211, 191 | 242, 228, 278, 395, 245, 196 | 265, 262, 243, 169, 305, 218 |
+
+All three take 20 to 65 ms off the median, and still miss 230 ms in the worst trial. They were left out for three reasons:
+
+- A pause of 50 to 85 ms would cost more than it does in 0.4. So would a cut between two racks of one region, where a neighbour's word deposes a holder that has its majority.
+- On 45 rented machines, 58 to 67% of the timeouts that fired had already grown past 100 ms. Stalls of 60 to 100 ms are thus common there, and each first one in a minute would be one more false takeover. Those machines would gain nothing, since their timeouts follow their stalls.
+- The frames to neighbours cost CPU, which was not measured.
+
+A floor that falls to 60 ms only while two thirds of a node's peers have been steady for a minute would answer the second reason. It was not built.
 
 ## How it was checked
 
