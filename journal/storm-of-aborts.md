@@ -19,7 +19,7 @@ So once a backlog reached 450 ms, it fed itself.
 | **The holder of an overdue leg asks the first part's node whether it is still driving** | Chosen |
 
 That question is the inquiry of the first part, so a dead driver's transfer takes one commit longer to finish and no new message. A node that is driving answers from memory and logs nothing.
-A driver gives each step 3 s, and then aborts the transfer itself. A wound still asks all the parts at once, and so does a part that is not a leg, since that may have a whole key group locked.
+A driver gives each step 3 s, and then aborts the transfer itself. A wound still asks all the parts at once, and so does a part that is neither a leg nor a transfer's claim, since that may have a busy key group locked.
 
 Two counts went too. A driver refused a transfer when it awaited 2,048 votes from one account, and a credit waited when 8,192 legs were open there.
 What still sheds load is the age of an account's backlog: past 750 ms, new transfers are refused before any step is sent. It was 250 ms, which every failover passed, and whose reason had been the holders' patience.
@@ -38,4 +38,10 @@ The second pair is `test/bench/transfers -kinds fee -callers 8000` on five nodes
 
 At 16,000 a second, and at 12,000 with one node stopped for 70% of the time, the old build had 0 and 11 aborts. The storm needs a standing backlog.
 
-**What is left.** A transfer is parked as soon as it reaches its driver, so it takes no room in its caller's window. When a whole node is full, and no one account is, its transfers are therefore shed as prepares, after their other legs have voted.
+## What is left
+
+- A transfer is parked as soon as it reaches its driver, so it takes no room in its caller's window. When a whole node is full, and no one account is, transfers are shed as prepares, some after another leg has voted.
+  A busy driver now [asks one leg last](the-last-leg.md), so a transfer of two legs that is refused at the first has cost nothing. Making the last leg's prepare urgent gave 95,050 commits and 264 aborts, against 94,196 and 642, in one run each at 26,000 a second.
+  That was not adopted, since a busy account's holder could then refuse none of its legs.
+- The question goes to the first part's holder. A driver that is some other node, because a lease has just moved, gets no patience. That is the likely cause of the aborts that remain, and was not traced.
+- A credit still waits behind a debit that [needs to be decided](hot-accounts.md), and behind a request that has asked not to overtake.

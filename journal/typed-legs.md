@@ -105,7 +105,17 @@ So the failure adds about as much to each, except in the third run. A capture no
 
 We had planned to delete the general programs. But until an upgrade is final, any node may go back to 0.4 and have to commit an open leg, so the leg's program must stay, and it contains most of a post's.
 Deleting the rest would take a fallback to 0.4's gRPC service, which is about as long and cannot tell a retry from a repeat. Holders refuse the programs once the upgrade is final, so no new rule is ever written twice.
-`settlement_general.go`, and the batches in `post.go` and `postall.go`, go with the rolling upgrade from 0.4.
+The files `ledger/*_general.go` go with the rolling upgrade from 0.4.
+
+We looked again for what could go sooner, and found nothing whose loss a user would not notice during an upgrade:
+
+| What stays | Lines | Why |
+|---|---|---|
+| `settlement_general.go` | 160 | A node that has gone back to 0.4 must be able to commit an open leg |
+| `post_general.go` | 260 | A holder of 0.4 knows only general operations, and a leg's program is built from a post's |
+| `postall_general.go` | 360 | One post at a time would be 30 a second for an account, where 0.4 sends 600 in each round trip |
+
+So they were only moved to files of their own. Without those, package `ledger` fails to compile at five calls, each in a branch for a cluster whose upgrade is not final.
 
 A Go program with the right to keys still builds its own legs. Sending the call whole costs the nodes about 9% of the profile, and the holders judge the legs either way.
 
