@@ -38,6 +38,9 @@ The second pair is `test/bench/transfers -kinds fee -callers 8000` on five nodes
 
 At 16,000 a second, and at 12,000 with one node stopped for 70% of the time, the old build had 0 and 11 aborts. The storm needs a standing backlog.
 
+On 45 separate machines, with [the last leg](the-last-leg.md) too, `marketplace` at 100,000 a second had 449 aborts for 800,899 commits, and no request failed. That is the failed run's load for each node, but half its rate on each fee account.
+The worst wait was still 8.7 s. Drivers were refusing transfers for several seconds then, while a node that was short of CPU had ranges with no lease.
+
 ## What is left
 
 - A transfer is parked as soon as it reaches its driver, so it takes no room in its caller's window. When a whole node is full, and no one account is, transfers are shed as prepares, some after another leg has voted.
