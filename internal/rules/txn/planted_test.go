@@ -78,9 +78,9 @@ var plantedBugs = []struct{ name, file, right, wrong, caught string }{
 	{"a transfer commits without every vote", "rules/txn/poll.go", "p.all(heardPrepared)", "p.some&heardPrepared != 0", byLedgers},
 	{"a transfer's floor is not escrowed", "rules/txn/prepare.go", "case len(open) == 0:", "case true:", byLedgers},
 	{"a capture tests the clock again when it commits", "rules/txn/prepare.go", "batch.FixClock(c, s.Now)", "_ = c", "./rules/txn -run TestAConditionOnTheClockIsJudgedWhenThePartVotes"},
-	{"a capture takes more than its hold", "rules/account/leg.go", "leg.Post.Amount < -terms.Held || ", "", byTwins},
+	{"a capture takes more than its hold", "rules/account/leg.go", "leg.Post.Amount < -terms.Held && !leg.Mends || ", "", byTwins},
 	{"a capture does not test its hold's expiry", "rules/account/leg.go", " || terms.ExpiresUnixMilli <= b.at.UnixMilli", "", byCaptures},
-	{"a void or an expiry does not test its hold", "../ledger/hold_keys.go", "If: []client.Condition{k.stillOpen(h)}, ", "", byLedgers},
+	{"a void or an expiry does not test its hold", "../ledger/hold_keys.go", "k.stillOpen(h), expires.Is(client.Equal, h.expires)", "expires.Is(client.NotEqual, -1)", byLedgers},
 }
 
 func TestPlantedBugsAreCaught(t *testing.T) {
