@@ -1506,6 +1506,8 @@ type ReplicaView struct {
 	// Requests a second.
 	Load    float64 `protobuf:"fixed64,13,opt,name=load,proto3" json:"load,omitempty"`
 	Applied uint64  `protobuf:"varint,14,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The bytes of its keys and values, which may be an estimate.
+	Size int64 `protobuf:"varint,19,opt,name=size,proto3" json:"size,omitempty"`
 	// The keys that the range has lost.
 	Lost []*LostSpan `protobuf:"bytes,55,rep,name=lost,proto3" json:"lost,omitempty"`
 	// The rest come only from Explain: followers from the leader alone.
@@ -1647,6 +1649,13 @@ func (x *ReplicaView) GetLoad() float64 {
 func (x *ReplicaView) GetApplied() uint64 {
 	if x != nil {
 		return x.Applied
+	}
+	return 0
+}
+
+func (x *ReplicaView) GetSize() int64 {
+	if x != nil {
+		return x.Size
 	}
 	return 0
 }
@@ -2225,6 +2234,105 @@ func (x *SplitResponse) GetExisted() bool {
 	return false
 }
 
+type MergeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first key of the range that is to go.
+	Key           []byte `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeRequest) Reset() {
+	*x = MergeRequest{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeRequest) ProtoMessage() {}
+
+func (x *MergeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
+func (*MergeRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *MergeRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+type MergeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The range that has the key.
+	RangeId uint64 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	// The range that has been merged into it, or 0 if none started at the key.
+	MergedId      uint64 `protobuf:"varint,2,opt,name=merged_id,json=mergedId,proto3" json:"merged_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeResponse) Reset() {
+	*x = MergeResponse{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeResponse) ProtoMessage() {}
+
+func (x *MergeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeResponse.ProtoReflect.Descriptor instead.
+func (*MergeResponse) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *MergeResponse) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+func (x *MergeResponse) GetMergedId() uint64 {
+	if x != nil {
+		return x.MergedId
+	}
+	return 0
+}
+
 type TransferRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Range         *RangeRef              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -2235,7 +2343,7 @@ type TransferRequest struct {
 
 func (x *TransferRequest) Reset() {
 	*x = TransferRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2355,7 @@ func (x *TransferRequest) String() string {
 func (*TransferRequest) ProtoMessage() {}
 
 func (x *TransferRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[28]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2368,7 @@ func (x *TransferRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
 func (*TransferRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TransferRequest) GetRange() *RangeRef {
@@ -2287,7 +2395,7 @@ type TransferResponse struct {
 
 func (x *TransferResponse) Reset() {
 	*x = TransferResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2407,7 @@ func (x *TransferResponse) String() string {
 func (*TransferResponse) ProtoMessage() {}
 
 func (x *TransferResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[29]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2420,7 @@ func (x *TransferResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferResponse.ProtoReflect.Descriptor instead.
 func (*TransferResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TransferResponse) GetRangeId() uint64 {
@@ -2338,7 +2446,7 @@ type NodeRef struct {
 
 func (x *NodeRef) Reset() {
 	*x = NodeRef{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2350,7 +2458,7 @@ func (x *NodeRef) String() string {
 func (*NodeRef) ProtoMessage() {}
 
 func (x *NodeRef) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[30]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2363,7 +2471,7 @@ func (x *NodeRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeRef.ProtoReflect.Descriptor instead.
 func (*NodeRef) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *NodeRef) GetNodeId() uint32 {
@@ -2387,7 +2495,7 @@ type MarkNodeRequest struct {
 
 func (x *MarkNodeRequest) Reset() {
 	*x = MarkNodeRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2399,7 +2507,7 @@ func (x *MarkNodeRequest) String() string {
 func (*MarkNodeRequest) ProtoMessage() {}
 
 func (x *MarkNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[31]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2412,7 +2520,7 @@ func (x *MarkNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodeRequest.ProtoReflect.Descriptor instead.
 func (*MarkNodeRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MarkNodeRequest) GetNodeId() uint32 {
@@ -2455,7 +2563,7 @@ type MarkNodeResponse struct {
 
 func (x *MarkNodeResponse) Reset() {
 	*x = MarkNodeResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2575,7 @@ func (x *MarkNodeResponse) String() string {
 func (*MarkNodeResponse) ProtoMessage() {}
 
 func (x *MarkNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[32]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2588,7 @@ func (x *MarkNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkNodeResponse.ProtoReflect.Descriptor instead.
 func (*MarkNodeResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MarkNodeResponse) GetMark() NodeMark {
@@ -2510,7 +2618,7 @@ type RangeGroup struct {
 
 func (x *RangeGroup) Reset() {
 	*x = RangeGroup{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2522,7 +2630,7 @@ func (x *RangeGroup) String() string {
 func (*RangeGroup) ProtoMessage() {}
 
 func (x *RangeGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[33]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2535,7 +2643,7 @@ func (x *RangeGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeGroup.ProtoReflect.Descriptor instead.
 func (*RangeGroup) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RangeGroup) GetReason() string {
@@ -2588,7 +2696,7 @@ type RemainingResponse struct {
 
 func (x *RemainingResponse) Reset() {
 	*x = RemainingResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2708,7 @@ func (x *RemainingResponse) String() string {
 func (*RemainingResponse) ProtoMessage() {}
 
 func (x *RemainingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[34]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2721,7 @@ func (x *RemainingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemainingResponse.ProtoReflect.Descriptor instead.
 func (*RemainingResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{34}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RemainingResponse) GetMark() NodeMark {
@@ -2706,7 +2814,7 @@ type SafeToStopResponse struct {
 
 func (x *SafeToStopResponse) Reset() {
 	*x = SafeToStopResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2718,7 +2826,7 @@ func (x *SafeToStopResponse) String() string {
 func (*SafeToStopResponse) ProtoMessage() {}
 
 func (x *SafeToStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[35]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2731,7 +2839,7 @@ func (x *SafeToStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SafeToStopResponse.ProtoReflect.Descriptor instead.
 func (*SafeToStopResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{35}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SafeToStopResponse) GetSafe() bool {
@@ -2765,7 +2873,7 @@ type SetPlacementRequest struct {
 
 func (x *SetPlacementRequest) Reset() {
 	*x = SetPlacementRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2777,7 +2885,7 @@ func (x *SetPlacementRequest) String() string {
 func (*SetPlacementRequest) ProtoMessage() {}
 
 func (x *SetPlacementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[36]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2790,7 +2898,7 @@ func (x *SetPlacementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPlacementRequest.ProtoReflect.Descriptor instead.
 func (*SetPlacementRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{36}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetPlacementRequest) GetPolicy() *PlacementPolicy {
@@ -2808,7 +2916,7 @@ type SetPlacementResponse struct {
 
 func (x *SetPlacementResponse) Reset() {
 	*x = SetPlacementResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2820,7 +2928,7 @@ func (x *SetPlacementResponse) String() string {
 func (*SetPlacementResponse) ProtoMessage() {}
 
 func (x *SetPlacementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[37]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2833,7 +2941,7 @@ func (x *SetPlacementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetPlacementResponse.ProtoReflect.Descriptor instead.
 func (*SetPlacementResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{37}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{39}
 }
 
 type ListPlacementRequest struct {
@@ -2844,7 +2952,7 @@ type ListPlacementRequest struct {
 
 func (x *ListPlacementRequest) Reset() {
 	*x = ListPlacementRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2856,7 +2964,7 @@ func (x *ListPlacementRequest) String() string {
 func (*ListPlacementRequest) ProtoMessage() {}
 
 func (x *ListPlacementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[38]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2869,7 +2977,7 @@ func (x *ListPlacementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlacementRequest.ProtoReflect.Descriptor instead.
 func (*ListPlacementRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{38}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{40}
 }
 
 type ListPlacementResponse struct {
@@ -2881,7 +2989,7 @@ type ListPlacementResponse struct {
 
 func (x *ListPlacementResponse) Reset() {
 	*x = ListPlacementResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2893,7 +3001,7 @@ func (x *ListPlacementResponse) String() string {
 func (*ListPlacementResponse) ProtoMessage() {}
 
 func (x *ListPlacementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[39]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2906,7 +3014,7 @@ func (x *ListPlacementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPlacementResponse.ProtoReflect.Descriptor instead.
 func (*ListPlacementResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{39}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListPlacementResponse) GetPolicies() []*PlacementPolicy {
@@ -2925,7 +3033,7 @@ type PlacementProgressRequest struct {
 
 func (x *PlacementProgressRequest) Reset() {
 	*x = PlacementProgressRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[40]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3045,7 @@ func (x *PlacementProgressRequest) String() string {
 func (*PlacementProgressRequest) ProtoMessage() {}
 
 func (x *PlacementProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[40]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3058,7 @@ func (x *PlacementProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementProgressRequest.ProtoReflect.Descriptor instead.
 func (*PlacementProgressRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{40}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *PlacementProgressRequest) GetPrefix() []byte {
@@ -2972,7 +3080,7 @@ type PlacementProgressResponse struct {
 
 func (x *PlacementProgressResponse) Reset() {
 	*x = PlacementProgressResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2984,7 +3092,7 @@ func (x *PlacementProgressResponse) String() string {
 func (*PlacementProgressResponse) ProtoMessage() {}
 
 func (x *PlacementProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[41]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2997,7 +3105,7 @@ func (x *PlacementProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlacementProgressResponse.ProtoReflect.Descriptor instead.
 func (*PlacementProgressResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{41}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *PlacementProgressResponse) GetRanges() uint64 {
@@ -3029,7 +3137,7 @@ type PulseRequest struct {
 
 func (x *PulseRequest) Reset() {
 	*x = PulseRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +3149,7 @@ func (x *PulseRequest) String() string {
 func (*PulseRequest) ProtoMessage() {}
 
 func (x *PulseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[42]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +3162,7 @@ func (x *PulseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseRequest.ProtoReflect.Descriptor instead.
 func (*PulseRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{42}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{44}
 }
 
 type PulseResponse struct {
@@ -3069,7 +3177,7 @@ type PulseResponse struct {
 
 func (x *PulseResponse) Reset() {
 	*x = PulseResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3189,7 @@ func (x *PulseResponse) String() string {
 func (*PulseResponse) ProtoMessage() {}
 
 func (x *PulseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[43]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3202,7 @@ func (x *PulseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PulseResponse.ProtoReflect.Descriptor instead.
 func (*PulseResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{43}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *PulseResponse) GetVitals() *NodeVitals {
@@ -3142,7 +3250,7 @@ type SurveyRequest struct {
 
 func (x *SurveyRequest) Reset() {
 	*x = SurveyRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3154,7 +3262,7 @@ func (x *SurveyRequest) String() string {
 func (*SurveyRequest) ProtoMessage() {}
 
 func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[44]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3167,7 +3275,7 @@ func (x *SurveyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyRequest.ProtoReflect.Descriptor instead.
 func (*SurveyRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{44}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *SurveyRequest) GetAbout() uint32 {
@@ -3237,7 +3345,7 @@ type CutLink struct {
 
 func (x *CutLink) Reset() {
 	*x = CutLink{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[45]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3249,7 +3357,7 @@ func (x *CutLink) String() string {
 func (*CutLink) ProtoMessage() {}
 
 func (x *CutLink) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[45]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3262,7 +3370,7 @@ func (x *CutLink) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutLink.ProtoReflect.Descriptor instead.
 func (*CutLink) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{45}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *CutLink) GetFrom() uint32 {
@@ -3312,7 +3420,7 @@ type SurveyResponse struct {
 
 func (x *SurveyResponse) Reset() {
 	*x = SurveyResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[46]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3432,7 @@ func (x *SurveyResponse) String() string {
 func (*SurveyResponse) ProtoMessage() {}
 
 func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[46]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,7 +3445,7 @@ func (x *SurveyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SurveyResponse.ProtoReflect.Descriptor instead.
 func (*SurveyResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{46}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SurveyResponse) GetVitals() *NodeVitals {
@@ -3458,7 +3566,7 @@ type SpaceSurvey struct {
 
 func (x *SpaceSurvey) Reset() {
 	*x = SpaceSurvey{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[47]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3470,7 +3578,7 @@ func (x *SpaceSurvey) String() string {
 func (*SpaceSurvey) ProtoMessage() {}
 
 func (x *SpaceSurvey) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[47]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3483,7 +3591,7 @@ func (x *SpaceSurvey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpaceSurvey.ProtoReflect.Descriptor instead.
 func (*SpaceSurvey) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{47}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SpaceSurvey) GetServed() []uint64 {
@@ -3535,7 +3643,7 @@ type ReplicasRequest struct {
 
 func (x *ReplicasRequest) Reset() {
 	*x = ReplicasRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[48]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3547,7 +3655,7 @@ func (x *ReplicasRequest) String() string {
 func (*ReplicasRequest) ProtoMessage() {}
 
 func (x *ReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[48]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3560,7 +3668,7 @@ func (x *ReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicasRequest.ProtoReflect.Descriptor instead.
 func (*ReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{48}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ReplicasRequest) GetPage() *RangesRequest {
@@ -3596,7 +3704,7 @@ type ReplicasResponse struct {
 
 func (x *ReplicasResponse) Reset() {
 	*x = ReplicasResponse{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[49]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3608,7 +3716,7 @@ func (x *ReplicasResponse) String() string {
 func (*ReplicasResponse) ProtoMessage() {}
 
 func (x *ReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[49]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3621,7 +3729,7 @@ func (x *ReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{49}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ReplicasResponse) GetReplicas() []*ReplicaView {
@@ -3639,17 +3747,18 @@ func (x *ReplicasResponse) GetMore() bool {
 }
 
 type SplitHeldRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RangeId       uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
-	Key           []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
-	RightId       uint64                 `protobuf:"varint,3,opt,name=right_id,json=rightId,proto3" json:"right_id,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	RangeId uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	Key     []byte                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// 0 if the range starts at the key already, and is only to be kept from merging.
+	RightId       uint64 `protobuf:"varint,3,opt,name=right_id,json=rightId,proto3" json:"right_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SplitHeldRequest) Reset() {
 	*x = SplitHeldRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[50]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3770,7 @@ func (x *SplitHeldRequest) String() string {
 func (*SplitHeldRequest) ProtoMessage() {}
 
 func (x *SplitHeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[50]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3783,7 @@ func (x *SplitHeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitHeldRequest.ProtoReflect.Descriptor instead.
 func (*SplitHeldRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{50}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SplitHeldRequest) GetRangeId() uint64 {
@@ -3698,6 +3807,95 @@ func (x *SplitHeldRequest) GetRightId() uint64 {
 	return 0
 }
 
+type MergeHeldRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RangeId       uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeHeldRequest) Reset() {
+	*x = MergeHeldRequest{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[53]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeHeldRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeHeldRequest) ProtoMessage() {}
+
+func (x *MergeHeldRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[53]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeHeldRequest.ProtoReflect.Descriptor instead.
+func (*MergeHeldRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{53}
+}
+
+func (x *MergeHeldRequest) GetRangeId() uint64 {
+	if x != nil {
+		return x.RangeId
+	}
+	return 0
+}
+
+type AbsorbRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A snapshot of a sealed range.
+	Contents      []byte `protobuf:"bytes,1,opt,name=contents,proto3" json:"contents,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AbsorbRequest) Reset() {
+	*x = AbsorbRequest{}
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbsorbRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbsorbRequest) ProtoMessage() {}
+
+func (x *AbsorbRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbsorbRequest.ProtoReflect.Descriptor instead.
+func (*AbsorbRequest) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *AbsorbRequest) GetContents() []byte {
+	if x != nil {
+		return x.Contents
+	}
+	return nil
+}
+
 type TransferHeldRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RangeId       uint64                 `protobuf:"varint,1,opt,name=range_id,json=rangeId,proto3" json:"range_id,omitempty"`
@@ -3708,7 +3906,7 @@ type TransferHeldRequest struct {
 
 func (x *TransferHeldRequest) Reset() {
 	*x = TransferHeldRequest{}
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[51]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3720,7 +3918,7 @@ func (x *TransferHeldRequest) String() string {
 func (*TransferHeldRequest) ProtoMessage() {}
 
 func (x *TransferHeldRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_admin_proto_msgTypes[51]
+	mi := &file_leasekeeper_v1_admin_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3733,7 +3931,7 @@ func (x *TransferHeldRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferHeldRequest.ProtoReflect.Descriptor instead.
 func (*TransferHeldRequest) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{51}
+	return file_leasekeeper_v1_admin_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TransferHeldRequest) GetRangeId() uint64 {
@@ -3857,7 +4055,7 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"SilentNode\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"\xc4\x05\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"\xd8\x05\n" +
 	"\vReplicaView\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12+\n" +
 	"\x05range\x18\x02 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x12\x18\n" +
@@ -3874,7 +4072,8 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\aat_risk\x18\f \x01(\bR\x06atRisk\x12!\n" +
 	"\fregion_bound\x18\x12 \x01(\bR\vregionBound\x12\x12\n" +
 	"\x04load\x18\r \x01(\x01R\x04load\x12\x18\n" +
-	"\aapplied\x18\x0e \x01(\x04R\aapplied\x12,\n" +
+	"\aapplied\x18\x0e \x01(\x04R\aapplied\x12\x12\n" +
+	"\x04size\x18\x13 \x01(\x03R\x04size\x12,\n" +
 	"\x04lost\x187 \x03(\v2\x18.leasekeeper.v1.LostSpanR\x04lost\x12:\n" +
 	"\tfollowers\x18\x0f \x03(\v2\x1c.leasekeeper.v1.FollowerViewR\tfollowers\x125\n" +
 	"\ahistory\x18\x10 \x03(\v2\x1b.leasekeeper.v1.LeaseChangeR\ahistory\x121\n" +
@@ -3915,7 +4114,12 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"D\n" +
 	"\rSplitResponse\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x18\n" +
-	"\aexisted\x18\x02 \x01(\bR\aexisted\"Q\n" +
+	"\aexisted\x18\x02 \x01(\bR\aexisted\" \n" +
+	"\fMergeRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"G\n" +
+	"\rMergeResponse\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x1b\n" +
+	"\tmerged_id\x18\x02 \x01(\x04R\bmergedId\"Q\n" +
 	"\x0fTransferRequest\x12.\n" +
 	"\x05range\x18\x01 \x01(\v2\x18.leasekeeper.v1.RangeRefR\x05range\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to\"A\n" +
@@ -4019,7 +4223,11 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x10SplitHeldRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x19\n" +
-	"\bright_id\x18\x03 \x01(\x04R\arightId\"@\n" +
+	"\bright_id\x18\x03 \x01(\x04R\arightId\"-\n" +
+	"\x10MergeHeldRequest\x12\x19\n" +
+	"\brange_id\x18\x01 \x01(\x04R\arangeId\"+\n" +
+	"\rAbsorbRequest\x12\x1a\n" +
+	"\bcontents\x18\x01 \x01(\fR\bcontents\"@\n" +
 	"\x13TransferHeldRequest\x12\x19\n" +
 	"\brange_id\x18\x01 \x01(\x04R\arangeId\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\rR\x02to*\x8b\x01\n" +
@@ -4041,13 +4249,14 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\x14SURVEY_QUESTION_STOP\x10\x01\x12\x19\n" +
 	"\x15SURVEY_QUESTION_LEAVE\x10\x02\x12\x1d\n" +
 	"\x19SURVEY_QUESTION_PLACEMENT\x10\x03\x12\x1a\n" +
-	"\x16SURVEY_QUESTION_STATUS\x10\x042\x8b\b\n" +
+	"\x16SURVEY_QUESTION_STATUS\x10\x042\xd1\b\n" +
 	"\x05Admin\x12C\n" +
 	"\x04Init\x12\x1b.leasekeeper.v1.InitRequest\x1a\x1c.leasekeeper.v1.InitResponse(\x01\x12G\n" +
 	"\x06Status\x12\x1d.leasekeeper.v1.StatusRequest\x1a\x1e.leasekeeper.v1.StatusResponse\x12G\n" +
 	"\x06Ranges\x12\x1d.leasekeeper.v1.RangesRequest\x1a\x1e.leasekeeper.v1.RangesResponse\x12D\n" +
 	"\aExplain\x12\x18.leasekeeper.v1.RangeRef\x1a\x1f.leasekeeper.v1.ExplainResponse\x12D\n" +
-	"\x05Split\x12\x1c.leasekeeper.v1.SplitRequest\x1a\x1d.leasekeeper.v1.SplitResponse\x12M\n" +
+	"\x05Split\x12\x1c.leasekeeper.v1.SplitRequest\x1a\x1d.leasekeeper.v1.SplitResponse\x12D\n" +
+	"\x05Merge\x12\x1c.leasekeeper.v1.MergeRequest\x1a\x1d.leasekeeper.v1.MergeResponse\x12M\n" +
 	"\bTransfer\x12\x1f.leasekeeper.v1.TransferRequest\x1a .leasekeeper.v1.TransferResponse\x12M\n" +
 	"\bMarkNode\x12\x1f.leasekeeper.v1.MarkNodeRequest\x1a .leasekeeper.v1.MarkNodeResponse\x12G\n" +
 	"\tRemaining\x12\x17.leasekeeper.v1.NodeRef\x1a!.leasekeeper.v1.RemainingResponse\x12I\n" +
@@ -4056,14 +4265,16 @@ const file_leasekeeper_v1_admin_proto_rawDesc = "" +
 	"\aConfirm\x12\x1e.leasekeeper.v1.ConfirmRequest\x1a\x1f.leasekeeper.v1.ConfirmResponse\x12Y\n" +
 	"\fSetPlacement\x12#.leasekeeper.v1.SetPlacementRequest\x1a$.leasekeeper.v1.SetPlacementResponse\x12\\\n" +
 	"\rListPlacement\x12$.leasekeeper.v1.ListPlacementRequest\x1a%.leasekeeper.v1.ListPlacementResponse\x12h\n" +
-	"\x11PlacementProgress\x12(.leasekeeper.v1.PlacementProgressRequest\x1a).leasekeeper.v1.PlacementProgressResponse2\xe3\x03\n" +
+	"\x11PlacementProgress\x12(.leasekeeper.v1.PlacementProgressRequest\x1a).leasekeeper.v1.PlacementProgressResponse2\xf1\x04\n" +
 	"\n" +
 	"AdminLocal\x12D\n" +
 	"\x05Pulse\x12\x1c.leasekeeper.v1.PulseRequest\x1a\x1d.leasekeeper.v1.PulseResponse\x12G\n" +
 	"\x06Survey\x12\x1d.leasekeeper.v1.SurveyRequest\x1a\x1e.leasekeeper.v1.SurveyResponse\x12R\n" +
 	"\vConfirmDisk\x12\".leasekeeper.v1.ConfirmDiskRequest\x1a\x1f.leasekeeper.v1.ConfirmResponse\x12M\n" +
 	"\bReplicas\x12\x1f.leasekeeper.v1.ReplicasRequest\x1a .leasekeeper.v1.ReplicasResponse\x12L\n" +
-	"\tSplitHeld\x12 .leasekeeper.v1.SplitHeldRequest\x1a\x1d.leasekeeper.v1.SplitResponse\x12U\n" +
+	"\tSplitHeld\x12 .leasekeeper.v1.SplitHeldRequest\x1a\x1d.leasekeeper.v1.SplitResponse\x12L\n" +
+	"\tMergeHeld\x12 .leasekeeper.v1.MergeHeldRequest\x1a\x1d.leasekeeper.v1.MergeResponse\x12>\n" +
+	"\x06Absorb\x12\x1d.leasekeeper.v1.AbsorbRequest\x1a\x15.leasekeeper.v1.Range\x12U\n" +
 	"\fTransferHeld\x12#.leasekeeper.v1.TransferHeldRequest\x1a .leasekeeper.v1.TransferResponseB$Z\"tallybrook.example/leasekeeper/apib\x06proto3"
 
 var (
@@ -4079,7 +4290,7 @@ func file_leasekeeper_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_leasekeeper_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_leasekeeper_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_leasekeeper_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_leasekeeper_v1_admin_proto_goTypes = []any{
 	(NodeMark)(0),                     // 0: leasekeeper.v1.NodeMark
 	(RangeFilter)(0),                  // 1: leasekeeper.v1.RangeFilter
@@ -4112,34 +4323,38 @@ var file_leasekeeper_v1_admin_proto_goTypes = []any{
 	(*ExplainResponse)(nil),           // 28: leasekeeper.v1.ExplainResponse
 	(*SplitRequest)(nil),              // 29: leasekeeper.v1.SplitRequest
 	(*SplitResponse)(nil),             // 30: leasekeeper.v1.SplitResponse
-	(*TransferRequest)(nil),           // 31: leasekeeper.v1.TransferRequest
-	(*TransferResponse)(nil),          // 32: leasekeeper.v1.TransferResponse
-	(*NodeRef)(nil),                   // 33: leasekeeper.v1.NodeRef
-	(*MarkNodeRequest)(nil),           // 34: leasekeeper.v1.MarkNodeRequest
-	(*MarkNodeResponse)(nil),          // 35: leasekeeper.v1.MarkNodeResponse
-	(*RangeGroup)(nil),                // 36: leasekeeper.v1.RangeGroup
-	(*RemainingResponse)(nil),         // 37: leasekeeper.v1.RemainingResponse
-	(*SafeToStopResponse)(nil),        // 38: leasekeeper.v1.SafeToStopResponse
-	(*SetPlacementRequest)(nil),       // 39: leasekeeper.v1.SetPlacementRequest
-	(*SetPlacementResponse)(nil),      // 40: leasekeeper.v1.SetPlacementResponse
-	(*ListPlacementRequest)(nil),      // 41: leasekeeper.v1.ListPlacementRequest
-	(*ListPlacementResponse)(nil),     // 42: leasekeeper.v1.ListPlacementResponse
-	(*PlacementProgressRequest)(nil),  // 43: leasekeeper.v1.PlacementProgressRequest
-	(*PlacementProgressResponse)(nil), // 44: leasekeeper.v1.PlacementProgressResponse
-	(*PulseRequest)(nil),              // 45: leasekeeper.v1.PulseRequest
-	(*PulseResponse)(nil),             // 46: leasekeeper.v1.PulseResponse
-	(*SurveyRequest)(nil),             // 47: leasekeeper.v1.SurveyRequest
-	(*CutLink)(nil),                   // 48: leasekeeper.v1.CutLink
-	(*SurveyResponse)(nil),            // 49: leasekeeper.v1.SurveyResponse
-	(*SpaceSurvey)(nil),               // 50: leasekeeper.v1.SpaceSurvey
-	(*ReplicasRequest)(nil),           // 51: leasekeeper.v1.ReplicasRequest
-	(*ReplicasResponse)(nil),          // 52: leasekeeper.v1.ReplicasResponse
-	(*SplitHeldRequest)(nil),          // 53: leasekeeper.v1.SplitHeldRequest
-	(*TransferHeldRequest)(nil),       // 54: leasekeeper.v1.TransferHeldRequest
-	(*LostSpan)(nil),                  // 55: leasekeeper.v1.LostSpan
-	(Space)(0),                        // 56: leasekeeper.v1.Space
-	(*NodeAddress)(nil),               // 57: leasekeeper.v1.NodeAddress
-	(*Range)(nil),                     // 58: leasekeeper.v1.Range
+	(*MergeRequest)(nil),              // 31: leasekeeper.v1.MergeRequest
+	(*MergeResponse)(nil),             // 32: leasekeeper.v1.MergeResponse
+	(*TransferRequest)(nil),           // 33: leasekeeper.v1.TransferRequest
+	(*TransferResponse)(nil),          // 34: leasekeeper.v1.TransferResponse
+	(*NodeRef)(nil),                   // 35: leasekeeper.v1.NodeRef
+	(*MarkNodeRequest)(nil),           // 36: leasekeeper.v1.MarkNodeRequest
+	(*MarkNodeResponse)(nil),          // 37: leasekeeper.v1.MarkNodeResponse
+	(*RangeGroup)(nil),                // 38: leasekeeper.v1.RangeGroup
+	(*RemainingResponse)(nil),         // 39: leasekeeper.v1.RemainingResponse
+	(*SafeToStopResponse)(nil),        // 40: leasekeeper.v1.SafeToStopResponse
+	(*SetPlacementRequest)(nil),       // 41: leasekeeper.v1.SetPlacementRequest
+	(*SetPlacementResponse)(nil),      // 42: leasekeeper.v1.SetPlacementResponse
+	(*ListPlacementRequest)(nil),      // 43: leasekeeper.v1.ListPlacementRequest
+	(*ListPlacementResponse)(nil),     // 44: leasekeeper.v1.ListPlacementResponse
+	(*PlacementProgressRequest)(nil),  // 45: leasekeeper.v1.PlacementProgressRequest
+	(*PlacementProgressResponse)(nil), // 46: leasekeeper.v1.PlacementProgressResponse
+	(*PulseRequest)(nil),              // 47: leasekeeper.v1.PulseRequest
+	(*PulseResponse)(nil),             // 48: leasekeeper.v1.PulseResponse
+	(*SurveyRequest)(nil),             // 49: leasekeeper.v1.SurveyRequest
+	(*CutLink)(nil),                   // 50: leasekeeper.v1.CutLink
+	(*SurveyResponse)(nil),            // 51: leasekeeper.v1.SurveyResponse
+	(*SpaceSurvey)(nil),               // 52: leasekeeper.v1.SpaceSurvey
+	(*ReplicasRequest)(nil),           // 53: leasekeeper.v1.ReplicasRequest
+	(*ReplicasResponse)(nil),          // 54: leasekeeper.v1.ReplicasResponse
+	(*SplitHeldRequest)(nil),          // 55: leasekeeper.v1.SplitHeldRequest
+	(*MergeHeldRequest)(nil),          // 56: leasekeeper.v1.MergeHeldRequest
+	(*AbsorbRequest)(nil),             // 57: leasekeeper.v1.AbsorbRequest
+	(*TransferHeldRequest)(nil),       // 58: leasekeeper.v1.TransferHeldRequest
+	(*LostSpan)(nil),                  // 59: leasekeeper.v1.LostSpan
+	(Space)(0),                        // 60: leasekeeper.v1.Space
+	(*NodeAddress)(nil),               // 61: leasekeeper.v1.NodeAddress
+	(*Range)(nil),                     // 62: leasekeeper.v1.Range
 }
 var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	5,  // 0: leasekeeper.v1.InitRequest.policies:type_name -> leasekeeper.v1.PlacementPolicy
@@ -4149,19 +4364,19 @@ var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	17, // 4: leasekeeper.v1.StatusResponse.user:type_name -> leasekeeper.v1.RangeCounts
 	17, // 5: leasekeeper.v1.StatusResponse.system:type_name -> leasekeeper.v1.RangeCounts
 	14, // 6: leasekeeper.v1.StatusResponse.missing:type_name -> leasekeeper.v1.MissingKeys
-	36, // 7: leasekeeper.v1.StatusResponse.findings:type_name -> leasekeeper.v1.RangeGroup
+	38, // 7: leasekeeper.v1.StatusResponse.findings:type_name -> leasekeeper.v1.RangeGroup
 	10, // 8: leasekeeper.v1.StatusResponse.waiting:type_name -> leasekeeper.v1.WaitingRanges
-	55, // 9: leasekeeper.v1.StatusResponse.lost:type_name -> leasekeeper.v1.LostSpan
-	56, // 10: leasekeeper.v1.MissingKeys.space:type_name -> leasekeeper.v1.Space
-	57, // 11: leasekeeper.v1.NodeSummary.node:type_name -> leasekeeper.v1.NodeAddress
+	59, // 9: leasekeeper.v1.StatusResponse.lost:type_name -> leasekeeper.v1.LostSpan
+	60, // 10: leasekeeper.v1.MissingKeys.space:type_name -> leasekeeper.v1.Space
+	61, // 11: leasekeeper.v1.NodeSummary.node:type_name -> leasekeeper.v1.NodeAddress
 	0,  // 12: leasekeeper.v1.NodeSummary.mark:type_name -> leasekeeper.v1.NodeMark
 	16, // 13: leasekeeper.v1.NodeSummary.vitals:type_name -> leasekeeper.v1.NodeVitals
-	56, // 14: leasekeeper.v1.RangesRequest.space:type_name -> leasekeeper.v1.Space
+	60, // 14: leasekeeper.v1.RangesRequest.space:type_name -> leasekeeper.v1.Space
 	1,  // 15: leasekeeper.v1.RangesRequest.filter:type_name -> leasekeeper.v1.RangeFilter
 	21, // 16: leasekeeper.v1.RangesResponse.ranges:type_name -> leasekeeper.v1.ReplicaView
 	20, // 17: leasekeeper.v1.RangesResponse.silent:type_name -> leasekeeper.v1.SilentNode
-	58, // 18: leasekeeper.v1.ReplicaView.range:type_name -> leasekeeper.v1.Range
-	55, // 19: leasekeeper.v1.ReplicaView.lost:type_name -> leasekeeper.v1.LostSpan
+	62, // 18: leasekeeper.v1.ReplicaView.range:type_name -> leasekeeper.v1.Range
+	59, // 19: leasekeeper.v1.ReplicaView.lost:type_name -> leasekeeper.v1.LostSpan
 	25, // 20: leasekeeper.v1.ReplicaView.followers:type_name -> leasekeeper.v1.FollowerView
 	26, // 21: leasekeeper.v1.ReplicaView.history:type_name -> leasekeeper.v1.LeaseChange
 	22, // 22: leasekeeper.v1.ReplicaView.traffic:type_name -> leasekeeper.v1.Traffic
@@ -4173,22 +4388,22 @@ var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	0,  // 28: leasekeeper.v1.MarkNodeRequest.mark:type_name -> leasekeeper.v1.NodeMark
 	0,  // 29: leasekeeper.v1.MarkNodeResponse.mark:type_name -> leasekeeper.v1.NodeMark
 	0,  // 30: leasekeeper.v1.RemainingResponse.mark:type_name -> leasekeeper.v1.NodeMark
-	36, // 31: leasekeeper.v1.RemainingResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
-	36, // 32: leasekeeper.v1.RemainingResponse.replica_reasons:type_name -> leasekeeper.v1.RangeGroup
-	36, // 33: leasekeeper.v1.SafeToStopResponse.obstacles:type_name -> leasekeeper.v1.RangeGroup
+	38, // 31: leasekeeper.v1.RemainingResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
+	38, // 32: leasekeeper.v1.RemainingResponse.replica_reasons:type_name -> leasekeeper.v1.RangeGroup
+	38, // 33: leasekeeper.v1.SafeToStopResponse.obstacles:type_name -> leasekeeper.v1.RangeGroup
 	5,  // 34: leasekeeper.v1.SetPlacementRequest.policy:type_name -> leasekeeper.v1.PlacementPolicy
 	5,  // 35: leasekeeper.v1.ListPlacementResponse.policies:type_name -> leasekeeper.v1.PlacementPolicy
-	36, // 36: leasekeeper.v1.PlacementProgressResponse.waiting:type_name -> leasekeeper.v1.RangeGroup
+	38, // 36: leasekeeper.v1.PlacementProgressResponse.waiting:type_name -> leasekeeper.v1.RangeGroup
 	16, // 37: leasekeeper.v1.PulseResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
 	2,  // 38: leasekeeper.v1.SurveyRequest.question:type_name -> leasekeeper.v1.SurveyQuestion
-	48, // 39: leasekeeper.v1.SurveyRequest.cuts:type_name -> leasekeeper.v1.CutLink
+	50, // 39: leasekeeper.v1.SurveyRequest.cuts:type_name -> leasekeeper.v1.CutLink
 	16, // 40: leasekeeper.v1.SurveyResponse.vitals:type_name -> leasekeeper.v1.NodeVitals
-	50, // 41: leasekeeper.v1.SurveyResponse.user:type_name -> leasekeeper.v1.SpaceSurvey
-	50, // 42: leasekeeper.v1.SurveyResponse.system:type_name -> leasekeeper.v1.SpaceSurvey
-	36, // 43: leasekeeper.v1.SurveyResponse.findings:type_name -> leasekeeper.v1.RangeGroup
-	36, // 44: leasekeeper.v1.SurveyResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
+	52, // 41: leasekeeper.v1.SurveyResponse.user:type_name -> leasekeeper.v1.SpaceSurvey
+	52, // 42: leasekeeper.v1.SurveyResponse.system:type_name -> leasekeeper.v1.SpaceSurvey
+	38, // 43: leasekeeper.v1.SurveyResponse.findings:type_name -> leasekeeper.v1.RangeGroup
+	38, // 44: leasekeeper.v1.SurveyResponse.lease_reasons:type_name -> leasekeeper.v1.RangeGroup
 	10, // 45: leasekeeper.v1.SurveyResponse.waiting:type_name -> leasekeeper.v1.WaitingRanges
-	55, // 46: leasekeeper.v1.SurveyResponse.lost:type_name -> leasekeeper.v1.LostSpan
+	59, // 46: leasekeeper.v1.SurveyResponse.lost:type_name -> leasekeeper.v1.LostSpan
 	18, // 47: leasekeeper.v1.ReplicasRequest.page:type_name -> leasekeeper.v1.RangesRequest
 	27, // 48: leasekeeper.v1.ReplicasRequest.one:type_name -> leasekeeper.v1.RangeRef
 	21, // 49: leasekeeper.v1.ReplicasResponse.replicas:type_name -> leasekeeper.v1.ReplicaView
@@ -4197,41 +4412,47 @@ var file_leasekeeper_v1_admin_proto_depIdxs = []int32{
 	18, // 52: leasekeeper.v1.Admin.Ranges:input_type -> leasekeeper.v1.RangesRequest
 	27, // 53: leasekeeper.v1.Admin.Explain:input_type -> leasekeeper.v1.RangeRef
 	29, // 54: leasekeeper.v1.Admin.Split:input_type -> leasekeeper.v1.SplitRequest
-	31, // 55: leasekeeper.v1.Admin.Transfer:input_type -> leasekeeper.v1.TransferRequest
-	34, // 56: leasekeeper.v1.Admin.MarkNode:input_type -> leasekeeper.v1.MarkNodeRequest
-	33, // 57: leasekeeper.v1.Admin.Remaining:input_type -> leasekeeper.v1.NodeRef
-	33, // 58: leasekeeper.v1.Admin.SafeToStop:input_type -> leasekeeper.v1.NodeRef
-	11, // 59: leasekeeper.v1.Admin.Confirm:input_type -> leasekeeper.v1.ConfirmRequest
-	39, // 60: leasekeeper.v1.Admin.SetPlacement:input_type -> leasekeeper.v1.SetPlacementRequest
-	41, // 61: leasekeeper.v1.Admin.ListPlacement:input_type -> leasekeeper.v1.ListPlacementRequest
-	43, // 62: leasekeeper.v1.Admin.PlacementProgress:input_type -> leasekeeper.v1.PlacementProgressRequest
-	45, // 63: leasekeeper.v1.AdminLocal.Pulse:input_type -> leasekeeper.v1.PulseRequest
-	47, // 64: leasekeeper.v1.AdminLocal.Survey:input_type -> leasekeeper.v1.SurveyRequest
-	12, // 65: leasekeeper.v1.AdminLocal.ConfirmDisk:input_type -> leasekeeper.v1.ConfirmDiskRequest
-	51, // 66: leasekeeper.v1.AdminLocal.Replicas:input_type -> leasekeeper.v1.ReplicasRequest
-	53, // 67: leasekeeper.v1.AdminLocal.SplitHeld:input_type -> leasekeeper.v1.SplitHeldRequest
-	54, // 68: leasekeeper.v1.AdminLocal.TransferHeld:input_type -> leasekeeper.v1.TransferHeldRequest
-	7,  // 69: leasekeeper.v1.Admin.Init:output_type -> leasekeeper.v1.InitResponse
-	9,  // 70: leasekeeper.v1.Admin.Status:output_type -> leasekeeper.v1.StatusResponse
-	19, // 71: leasekeeper.v1.Admin.Ranges:output_type -> leasekeeper.v1.RangesResponse
-	28, // 72: leasekeeper.v1.Admin.Explain:output_type -> leasekeeper.v1.ExplainResponse
-	30, // 73: leasekeeper.v1.Admin.Split:output_type -> leasekeeper.v1.SplitResponse
-	32, // 74: leasekeeper.v1.Admin.Transfer:output_type -> leasekeeper.v1.TransferResponse
-	35, // 75: leasekeeper.v1.Admin.MarkNode:output_type -> leasekeeper.v1.MarkNodeResponse
-	37, // 76: leasekeeper.v1.Admin.Remaining:output_type -> leasekeeper.v1.RemainingResponse
-	38, // 77: leasekeeper.v1.Admin.SafeToStop:output_type -> leasekeeper.v1.SafeToStopResponse
-	13, // 78: leasekeeper.v1.Admin.Confirm:output_type -> leasekeeper.v1.ConfirmResponse
-	40, // 79: leasekeeper.v1.Admin.SetPlacement:output_type -> leasekeeper.v1.SetPlacementResponse
-	42, // 80: leasekeeper.v1.Admin.ListPlacement:output_type -> leasekeeper.v1.ListPlacementResponse
-	44, // 81: leasekeeper.v1.Admin.PlacementProgress:output_type -> leasekeeper.v1.PlacementProgressResponse
-	46, // 82: leasekeeper.v1.AdminLocal.Pulse:output_type -> leasekeeper.v1.PulseResponse
-	49, // 83: leasekeeper.v1.AdminLocal.Survey:output_type -> leasekeeper.v1.SurveyResponse
-	13, // 84: leasekeeper.v1.AdminLocal.ConfirmDisk:output_type -> leasekeeper.v1.ConfirmResponse
-	52, // 85: leasekeeper.v1.AdminLocal.Replicas:output_type -> leasekeeper.v1.ReplicasResponse
-	30, // 86: leasekeeper.v1.AdminLocal.SplitHeld:output_type -> leasekeeper.v1.SplitResponse
-	32, // 87: leasekeeper.v1.AdminLocal.TransferHeld:output_type -> leasekeeper.v1.TransferResponse
-	69, // [69:88] is the sub-list for method output_type
-	50, // [50:69] is the sub-list for method input_type
+	31, // 55: leasekeeper.v1.Admin.Merge:input_type -> leasekeeper.v1.MergeRequest
+	33, // 56: leasekeeper.v1.Admin.Transfer:input_type -> leasekeeper.v1.TransferRequest
+	36, // 57: leasekeeper.v1.Admin.MarkNode:input_type -> leasekeeper.v1.MarkNodeRequest
+	35, // 58: leasekeeper.v1.Admin.Remaining:input_type -> leasekeeper.v1.NodeRef
+	35, // 59: leasekeeper.v1.Admin.SafeToStop:input_type -> leasekeeper.v1.NodeRef
+	11, // 60: leasekeeper.v1.Admin.Confirm:input_type -> leasekeeper.v1.ConfirmRequest
+	41, // 61: leasekeeper.v1.Admin.SetPlacement:input_type -> leasekeeper.v1.SetPlacementRequest
+	43, // 62: leasekeeper.v1.Admin.ListPlacement:input_type -> leasekeeper.v1.ListPlacementRequest
+	45, // 63: leasekeeper.v1.Admin.PlacementProgress:input_type -> leasekeeper.v1.PlacementProgressRequest
+	47, // 64: leasekeeper.v1.AdminLocal.Pulse:input_type -> leasekeeper.v1.PulseRequest
+	49, // 65: leasekeeper.v1.AdminLocal.Survey:input_type -> leasekeeper.v1.SurveyRequest
+	12, // 66: leasekeeper.v1.AdminLocal.ConfirmDisk:input_type -> leasekeeper.v1.ConfirmDiskRequest
+	53, // 67: leasekeeper.v1.AdminLocal.Replicas:input_type -> leasekeeper.v1.ReplicasRequest
+	55, // 68: leasekeeper.v1.AdminLocal.SplitHeld:input_type -> leasekeeper.v1.SplitHeldRequest
+	56, // 69: leasekeeper.v1.AdminLocal.MergeHeld:input_type -> leasekeeper.v1.MergeHeldRequest
+	57, // 70: leasekeeper.v1.AdminLocal.Absorb:input_type -> leasekeeper.v1.AbsorbRequest
+	58, // 71: leasekeeper.v1.AdminLocal.TransferHeld:input_type -> leasekeeper.v1.TransferHeldRequest
+	7,  // 72: leasekeeper.v1.Admin.Init:output_type -> leasekeeper.v1.InitResponse
+	9,  // 73: leasekeeper.v1.Admin.Status:output_type -> leasekeeper.v1.StatusResponse
+	19, // 74: leasekeeper.v1.Admin.Ranges:output_type -> leasekeeper.v1.RangesResponse
+	28, // 75: leasekeeper.v1.Admin.Explain:output_type -> leasekeeper.v1.ExplainResponse
+	30, // 76: leasekeeper.v1.Admin.Split:output_type -> leasekeeper.v1.SplitResponse
+	32, // 77: leasekeeper.v1.Admin.Merge:output_type -> leasekeeper.v1.MergeResponse
+	34, // 78: leasekeeper.v1.Admin.Transfer:output_type -> leasekeeper.v1.TransferResponse
+	37, // 79: leasekeeper.v1.Admin.MarkNode:output_type -> leasekeeper.v1.MarkNodeResponse
+	39, // 80: leasekeeper.v1.Admin.Remaining:output_type -> leasekeeper.v1.RemainingResponse
+	40, // 81: leasekeeper.v1.Admin.SafeToStop:output_type -> leasekeeper.v1.SafeToStopResponse
+	13, // 82: leasekeeper.v1.Admin.Confirm:output_type -> leasekeeper.v1.ConfirmResponse
+	42, // 83: leasekeeper.v1.Admin.SetPlacement:output_type -> leasekeeper.v1.SetPlacementResponse
+	44, // 84: leasekeeper.v1.Admin.ListPlacement:output_type -> leasekeeper.v1.ListPlacementResponse
+	46, // 85: leasekeeper.v1.Admin.PlacementProgress:output_type -> leasekeeper.v1.PlacementProgressResponse
+	48, // 86: leasekeeper.v1.AdminLocal.Pulse:output_type -> leasekeeper.v1.PulseResponse
+	51, // 87: leasekeeper.v1.AdminLocal.Survey:output_type -> leasekeeper.v1.SurveyResponse
+	13, // 88: leasekeeper.v1.AdminLocal.ConfirmDisk:output_type -> leasekeeper.v1.ConfirmResponse
+	54, // 89: leasekeeper.v1.AdminLocal.Replicas:output_type -> leasekeeper.v1.ReplicasResponse
+	30, // 90: leasekeeper.v1.AdminLocal.SplitHeld:output_type -> leasekeeper.v1.SplitResponse
+	32, // 91: leasekeeper.v1.AdminLocal.MergeHeld:output_type -> leasekeeper.v1.MergeResponse
+	62, // 92: leasekeeper.v1.AdminLocal.Absorb:output_type -> leasekeeper.v1.Range
+	34, // 93: leasekeeper.v1.AdminLocal.TransferHeld:output_type -> leasekeeper.v1.TransferResponse
+	72, // [72:94] is the sub-list for method output_type
+	50, // [50:72] is the sub-list for method input_type
 	50, // [50:50] is the sub-list for extension type_name
 	50, // [50:50] is the sub-list for extension extendee
 	0,  // [0:50] is the sub-list for field type_name
@@ -4245,15 +4466,15 @@ func file_leasekeeper_v1_admin_proto_init() {
 	file_leasekeeper_v1_batch_proto_init()
 	file_leasekeeper_v1_kv_proto_init()
 	file_leasekeeper_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
-	file_leasekeeper_v1_admin_proto_msgTypes[34].OneofWrappers = []any{}
-	file_leasekeeper_v1_admin_proto_msgTypes[44].OneofWrappers = []any{}
+	file_leasekeeper_v1_admin_proto_msgTypes[36].OneofWrappers = []any{}
+	file_leasekeeper_v1_admin_proto_msgTypes[46].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_admin_proto_rawDesc), len(file_leasekeeper_v1_admin_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   52,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -24,6 +24,7 @@ const (
 	Admin_Ranges_FullMethodName            = "/leasekeeper.v1.Admin/Ranges"
 	Admin_Explain_FullMethodName           = "/leasekeeper.v1.Admin/Explain"
 	Admin_Split_FullMethodName             = "/leasekeeper.v1.Admin/Split"
+	Admin_Merge_FullMethodName             = "/leasekeeper.v1.Admin/Merge"
 	Admin_Transfer_FullMethodName          = "/leasekeeper.v1.Admin/Transfer"
 	Admin_MarkNode_FullMethodName          = "/leasekeeper.v1.Admin/MarkNode"
 	Admin_Remaining_FullMethodName         = "/leasekeeper.v1.Admin/Remaining"
@@ -51,6 +52,8 @@ type AdminClient interface {
 	// Explain returns each replica's view of one range.
 	Explain(ctx context.Context, in *RangeRef, opts ...grpc.CallOption) (*ExplainResponse, error)
 	Split(ctx context.Context, in *SplitRequest, opts ...grpc.CallOption) (*SplitResponse, error)
+	// Merge joins the range that starts at a key to the one before it.
+	Merge(ctx context.Context, in *MergeRequest, opts ...grpc.CallOption) (*MergeResponse, error)
 	Transfer(ctx context.Context, in *TransferRequest, opts ...grpc.CallOption) (*TransferResponse, error)
 	// MarkNode starts or calls off a drain or a decommission. It does not wait.
 	MarkNode(ctx context.Context, in *MarkNodeRequest, opts ...grpc.CallOption) (*MarkNodeResponse, error)
@@ -122,6 +125,16 @@ func (c *adminClient) Split(ctx context.Context, in *SplitRequest, opts ...grpc.
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SplitResponse)
 	err := c.cc.Invoke(ctx, Admin_Split_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) Merge(ctx context.Context, in *MergeRequest, opts ...grpc.CallOption) (*MergeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MergeResponse)
+	err := c.cc.Invoke(ctx, Admin_Merge_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -225,6 +238,8 @@ type AdminServer interface {
 	// Explain returns each replica's view of one range.
 	Explain(context.Context, *RangeRef) (*ExplainResponse, error)
 	Split(context.Context, *SplitRequest) (*SplitResponse, error)
+	// Merge joins the range that starts at a key to the one before it.
+	Merge(context.Context, *MergeRequest) (*MergeResponse, error)
 	Transfer(context.Context, *TransferRequest) (*TransferResponse, error)
 	// MarkNode starts or calls off a drain or a decommission. It does not wait.
 	MarkNode(context.Context, *MarkNodeRequest) (*MarkNodeResponse, error)
@@ -263,6 +278,9 @@ func (UnimplementedAdminServer) Explain(context.Context, *RangeRef) (*ExplainRes
 }
 func (UnimplementedAdminServer) Split(context.Context, *SplitRequest) (*SplitResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Split not implemented")
+}
+func (UnimplementedAdminServer) Merge(context.Context, *MergeRequest) (*MergeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Merge not implemented")
 }
 func (UnimplementedAdminServer) Transfer(context.Context, *TransferRequest) (*TransferResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Transfer not implemented")
@@ -384,6 +402,24 @@ func _Admin_Split_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).Split(ctx, req.(*SplitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_Merge_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MergeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).Merge(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_Merge_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).Merge(ctx, req.(*MergeRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -556,6 +592,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_Split_Handler,
 		},
 		{
+			MethodName: "Merge",
+			Handler:    _Admin_Merge_Handler,
+		},
+		{
 			MethodName: "Transfer",
 			Handler:    _Admin_Transfer_Handler,
 		},
@@ -604,6 +644,8 @@ const (
 	AdminLocal_ConfirmDisk_FullMethodName  = "/leasekeeper.v1.AdminLocal/ConfirmDisk"
 	AdminLocal_Replicas_FullMethodName     = "/leasekeeper.v1.AdminLocal/Replicas"
 	AdminLocal_SplitHeld_FullMethodName    = "/leasekeeper.v1.AdminLocal/SplitHeld"
+	AdminLocal_MergeHeld_FullMethodName    = "/leasekeeper.v1.AdminLocal/MergeHeld"
+	AdminLocal_Absorb_FullMethodName       = "/leasekeeper.v1.AdminLocal/Absorb"
 	AdminLocal_TransferHeld_FullMethodName = "/leasekeeper.v1.AdminLocal/TransferHeld"
 )
 
@@ -619,6 +661,9 @@ type AdminLocalClient interface {
 	ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, opts ...grpc.CallOption) (*ConfirmResponse, error)
 	Replicas(ctx context.Context, in *ReplicasRequest, opts ...grpc.CallOption) (*ReplicasResponse, error)
 	SplitHeld(ctx context.Context, in *SplitHeldRequest, opts ...grpc.CallOption) (*SplitResponse, error)
+	// MergeHeld has the holder of a range merge it into the one before it, whose holder it calls with Absorb.
+	MergeHeld(ctx context.Context, in *MergeHeldRequest, opts ...grpc.CallOption) (*MergeResponse, error)
+	Absorb(ctx context.Context, in *AbsorbRequest, opts ...grpc.CallOption) (*Range, error)
 	TransferHeld(ctx context.Context, in *TransferHeldRequest, opts ...grpc.CallOption) (*TransferResponse, error)
 }
 
@@ -680,6 +725,26 @@ func (c *adminLocalClient) SplitHeld(ctx context.Context, in *SplitHeldRequest, 
 	return out, nil
 }
 
+func (c *adminLocalClient) MergeHeld(ctx context.Context, in *MergeHeldRequest, opts ...grpc.CallOption) (*MergeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MergeResponse)
+	err := c.cc.Invoke(ctx, AdminLocal_MergeHeld_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminLocalClient) Absorb(ctx context.Context, in *AbsorbRequest, opts ...grpc.CallOption) (*Range, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Range)
+	err := c.cc.Invoke(ctx, AdminLocal_Absorb_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminLocalClient) TransferHeld(ctx context.Context, in *TransferHeldRequest, opts ...grpc.CallOption) (*TransferResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TransferResponse)
@@ -702,6 +767,9 @@ type AdminLocalServer interface {
 	ConfirmDisk(context.Context, *ConfirmDiskRequest) (*ConfirmResponse, error)
 	Replicas(context.Context, *ReplicasRequest) (*ReplicasResponse, error)
 	SplitHeld(context.Context, *SplitHeldRequest) (*SplitResponse, error)
+	// MergeHeld has the holder of a range merge it into the one before it, whose holder it calls with Absorb.
+	MergeHeld(context.Context, *MergeHeldRequest) (*MergeResponse, error)
+	Absorb(context.Context, *AbsorbRequest) (*Range, error)
 	TransferHeld(context.Context, *TransferHeldRequest) (*TransferResponse, error)
 	mustEmbedUnimplementedAdminLocalServer()
 }
@@ -727,6 +795,12 @@ func (UnimplementedAdminLocalServer) Replicas(context.Context, *ReplicasRequest)
 }
 func (UnimplementedAdminLocalServer) SplitHeld(context.Context, *SplitHeldRequest) (*SplitResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SplitHeld not implemented")
+}
+func (UnimplementedAdminLocalServer) MergeHeld(context.Context, *MergeHeldRequest) (*MergeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method MergeHeld not implemented")
+}
+func (UnimplementedAdminLocalServer) Absorb(context.Context, *AbsorbRequest) (*Range, error) {
+	return nil, status.Error(codes.Unimplemented, "method Absorb not implemented")
 }
 func (UnimplementedAdminLocalServer) TransferHeld(context.Context, *TransferHeldRequest) (*TransferResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method TransferHeld not implemented")
@@ -842,6 +916,42 @@ func _AdminLocal_SplitHeld_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _AdminLocal_MergeHeld_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MergeHeldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminLocalServer).MergeHeld(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminLocal_MergeHeld_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminLocalServer).MergeHeld(ctx, req.(*MergeHeldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _AdminLocal_Absorb_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AbsorbRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminLocalServer).Absorb(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: AdminLocal_Absorb_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminLocalServer).Absorb(ctx, req.(*AbsorbRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _AdminLocal_TransferHeld_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TransferHeldRequest)
 	if err := dec(in); err != nil {
@@ -886,6 +996,14 @@ var AdminLocal_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SplitHeld",
 			Handler:    _AdminLocal_SplitHeld_Handler,
+		},
+		{
+			MethodName: "MergeHeld",
+			Handler:    _AdminLocal_MergeHeld_Handler,
+		},
+		{
+			MethodName: "Absorb",
+			Handler:    _AdminLocal_Absorb_Handler,
 		},
 		{
 			MethodName: "TransferHeld",

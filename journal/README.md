@@ -114,6 +114,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [replica-layout](replica-layout.md) | Which nodes keep a range, and how many peers that gives a node |
 | [allocator](allocator.md) | Moving replicas with no master |
 | [range-sizes](range-sizes.md) | Knowing a range's size without reading it |
+| [merges](merges.md) | Sealing a small range and carrying it in its neighbour's log, and scans that read ahead |
 | [residency](residency.md) | Confining keys to regions, zones, and erasing what a replica leaves behind |
 | [placement-by-load](placement-by-load.md) | Returning regions, full disks and hot holders |
 | [moving-for-load-and-bytes](moving-for-load-and-bytes.md) | Spreading a busy or growing span, and measuring the distance of a later region |

@@ -16,7 +16,7 @@ import (
 )
 
 func newRangeCommand() *cobra.Command {
-	return group("range", "List, show and split ranges", newRangeListCommand(), newRangeShowCommand(), newSplitCommand())
+	return group("range", "List, show, split and merge ranges", newRangeListCommand(), newRangeShowCommand(), newSplitCommand(), newMergeCommand())
 }
 
 // rangeRow is a range as one replica sees it.
@@ -221,7 +221,8 @@ func newSplitCommand() *cobra.Command {
 		Use:   "split KEY",
 		Short: "Start a new range at a key",
 		Long: `Start a new range at a key. A split never cuts a key group, so the key ends with
-its first '}' or has none. Repeating a split changes nothing.`,
+its first '}' or has none. The two ranges never merge by themselves. Repeating a
+split changes nothing.`,
 		Example: "  leasekeeper range split --addr 127.0.0.1:7001 'east/{00000042}'",
 		Args:    arguments(0, 1),
 	}

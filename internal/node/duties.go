@@ -109,11 +109,11 @@ func (m *member) refreshView(ctx context.Context) bool {
 	return err == nil
 }
 
-// allocate splits and moves the ranges that the node holds.
+// allocate splits, merges and moves the ranges that the node holds.
 func (m *member) allocate(ctx context.Context) {
 	allocator.Run(ctx, allocator.Config{
 		Node: m.id.Node, Limits: m.cfg.Limits, Store: allocatorsStore{m.store.Replicas, m.store}, Engine: m.engine, Sampler: &m.sampler, Blockages: &m.blockages, Places: m.store.Server.Admission().Places,
-		View: m.tracker.View, RefreshView: m.refreshView, NextRangeID: m.rangeIDs.Next, Locate: m.directory.Locate,
+		View: m.tracker.View, RefreshView: m.refreshView, NextRangeID: m.rangeIDs.Next, Locate: m.directory.Locate, Merger: &m.merger,
 		ReadLiveness: func(ctx context.Context, nodes []ranges.NodeID) (membership.Liveness, error) {
 			return membership.ReadLiveness(ctx, m.router.Do, nodes)
 		},

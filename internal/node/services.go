@@ -111,6 +111,7 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	operators = admin.New(admin.Config{
 		Node: m.id.Node, Local: local, Members: m.tracker, Version: m.version, Conn: m.transport.ControlConn, NextRangeID: m.rangeIDs.Next,
 	})
+	m.serveMerges(local, operators)
 	feeds := m.serveFeeds(s)
 	books := m.registerPublic(s.Clients, m.id, forUsers, feeds, &m.etcdWrites, operators, namedProbe{m.probe, m.id.Cluster, m.addresses})
 	books.Version, books.Short, books.Arrive, books.Routes = m.version, forUsers.Admission().Short, forUsers.Arrive, m.router

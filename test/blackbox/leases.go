@@ -30,7 +30,7 @@ type tenure struct {
 type polled struct {
 	lease
 	System, Preferred bool
-	Start             string
+	Start, End        string
 }
 
 type rangeState struct {
@@ -102,6 +102,13 @@ func (w *watcher) record(n labNode, held []polled, start, end time.Duration) {
 			w.noteGap(last, end)
 		}
 		w.ranges[l.Range] = &rangeState{l, n, end}
+		// A range whose first key is served by a later lease of another has been merged into that.
+		for id, r := range w.ranges {
+			if !l.System && !r.System && id != l.Range && r.Seq < l.Seq && r.Start >= l.Start && (l.End == "" || r.Start < l.End) {
+				w.noteGap(r, end)
+				delete(w.ranges, id)
+			}
+		}
 	}
 }
 

@@ -34,6 +34,7 @@ import (
 )
 
 type options struct {
+	mergers              int
 	binary, rtt, faults  string
 	idle, overload       string
 	workloads, rangeSize string
@@ -75,6 +76,7 @@ func main() {
 	flag.StringVar(&o.idle, "idle", "", "these faults with no traffic, in place of the first six, or of none if --faults is given")
 	flag.StringVar(&o.workloads, "workloads", usualWorkloads, "the traffic under faults. There is also tycoon, which needs a --range-size of some MiB")
 	flag.StringVar(&o.rangeSize, "range-size", "128KiB", "as for 'start', under faults")
+	flag.IntVar(&o.mergers, "mergers", 0, "how many callers keep splitting and merging the workloads' ranges")
 	flag.IntVar(&labRanges, "ranges", labRanges, "as for 'lab up', and at least 30")
 	flag.StringVar(&o.overload, "overload", "", "in place of the faults, confine the nodes to these CPUs (as for taskset -c) and overload them")
 	flag.IntVar(&o.writes, "writes", 20, "with --overload, the percentage of requests that write")

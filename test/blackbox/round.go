@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -284,6 +285,12 @@ func (t *trial) probeDrain() {
 func meddle(ctx context.Context, r *run) func(context.Context) {
 	random := r.random(1)
 	var splits, transfers int
+	var merges atomic.Int64
+	var merging sync.WaitGroup
+	defer merging.Wait()
+	for i := range r.mergers {
+		merging.Go(func() { merges.Add(int64(splitAndMerge(ctx, r, -1-i))) })
+	}
 	for sleep(ctx, 1500*time.Millisecond) {
 		call, cancel := context.WithTimeout(ctx, 2*time.Second)
 		admin := r.client.at(anyNode()).admin
@@ -301,8 +308,25 @@ func meddle(ctx context.Context, r *run) func(context.Context) {
 		cancel()
 	}
 	return func(context.Context) {
-		log.Printf("%d splits and %d lease transfers were made on request", splits, transfers)
+		log.Printf("%d splits, %d merges and %d lease transfers were made on request", splits, merges.Load(), transfers)
 	}
+}
+
+// splitAndMerge cuts ranges at the workloads' merchants and joins them again, as fast as the cluster lets it.
+func splitAndMerge(ctx context.Context, r *run, caller int) (merges int) {
+	for random := r.random(caller); sleep(ctx, 100*time.Millisecond); {
+		call, cancel := context.WithTimeout(ctx, 3*time.Second)
+		admin := r.client.at(anyNode()).admin
+		group := merchant(random.IntN(3), random.IntN(workloadMerchants)*10+random.IntN(2))
+		key := []byte(pick(random, group[:len(group)-1], spanGroup(random.IntN(spanOwners), random.IntN(spanGroups))))
+		if random.IntN(2) == 0 {
+			_, _ = admin.Split(call, &api.SplitRequest{Key: key})
+		} else if resp, _ := admin.Merge(call, &api.MergeRequest{Key: key}); resp.GetMergedId() != 0 {
+			merges++
+		}
+		cancel()
+	}
+	return merges
 }
 
 // Each region's workloads use the merchants 0, 10, 20 and so on.

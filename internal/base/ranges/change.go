@@ -100,6 +100,9 @@ func (d *Descriptor) Split(key []byte, rightID ID) (left, right *Descriptor, err
 	l.Generation++
 	r.Generation++
 	key = slices.Clone(key)
-	l.Span.End, r.Span.Start, r.ID = key, key, rightID
+	l.Span.End, r.Span.Start, r.ID, r.Provisional = key, key, rightID, false
+	if l.EndSince = 0; d.Merged != 0 {
+		l.EndSince = l.Generation
+	}
 	return &l, &r, nil
 }

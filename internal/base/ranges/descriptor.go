@@ -41,7 +41,7 @@ type Descriptor struct {
 	ID    ID
 	Space api.Space
 	Span  keys.Span
-	// Generation rises with each split and membership change, and both halves
+	// Generation rises with each split, merge and membership change, and both halves
 	// of a split take the new one. So it orders any two descriptors that overlap.
 	Generation uint64
 	// Replicas has at most one replica for each node.
@@ -50,6 +50,15 @@ type Descriptor struct {
 	NextReplica ReplicaID
 	// Recoveries lists the latest overrides in the history of these keys, newest first.
 	Recoveries []Recovery
+	// Merged is the generation of the latest merge in the history of these keys, or zero.
+	Merged uint64
+	// EndSince is the generation of the split that made the range's end, if the keys had been merged before that.
+	// Any range that started there earlier is of a lower one.
+	EndSince uint64
+	// Provisional means that the range was split off for size or load, so that the allocator may merge it again.
+	Provisional bool
+	// Sealed means that the range has stopped for good, and waits to be merged into the one before it.
+	Sealed bool
 }
 
 // System reports whether the range holds the cluster's own records.
@@ -128,6 +137,7 @@ func (d *Descriptor) Proto() *api.Range {
 		Id: uint64(d.ID), Space: d.Space, Start: d.Span.Start, End: d.Span.End,
 		Generation: d.Generation, NextReplicaId: uint32(d.NextReplica),
 		Replicas: make([]*api.Replica, len(d.Replicas)), Recoveries: recoveriesProto(d.Recoveries),
+		Merged: d.Merged, EndSince: d.EndSince, Provisional: d.Provisional, Sealed: d.Sealed,
 	}
 	for i, r := range d.Replicas {
 		p.Replicas[i] = &api.Replica{Id: uint32(r.ID), NodeId: uint32(r.Node), Region: r.Region, Role: r.Role}
@@ -148,6 +158,7 @@ func FromProto(p *api.Range) *Descriptor {
 	room := &packed{Descriptor: Descriptor{
 		ID: ID(p.GetId()), Space: p.GetSpace(), Generation: p.GetGeneration(), NextReplica: ReplicaID(p.GetNextReplicaId()),
 		Recoveries: recoveriesFromProto(p.GetRecoveries()),
+		Merged:     p.GetMerged(), EndSince: p.GetEndSince(), Provisional: p.GetProvisional(), Sealed: p.GetSealed(),
 	}}
 	d, free := &room.Descriptor, room.keys[:0]
 	clone := func(key []byte) []byte {

@@ -9,7 +9,7 @@ import (
 //
 // In one history those that overlap form a chain: each generation has one descriptor, and a replica
 // ID stays on its node until it goes for good. So no age of either can make this true. It may be
-// false of two histories, if one has replaced every replica ID that the other has given out.
+// false of two histories, if one has replaced every replica ID that the other has given out, or has merged the keys.
 func Diverged(a, b *Descriptor) bool {
 	if a.Space != b.Space || !a.Span.Overlaps(b.Span) {
 		return false
@@ -20,7 +20,7 @@ func Diverged(a, b *Descriptor) bool {
 	if a.Generation > b.Generation {
 		a, b = b, a
 	}
-	return slices.ContainsFunc(b.Replicas, func(later Replica) bool {
+	return Related(a, b) && slices.ContainsFunc(b.Replicas, func(later Replica) bool {
 		earlier, _ := a.Replica(later.ID)
 		return later.ID < a.NextReplica && earlier.Node != later.Node
 	})
@@ -33,7 +33,7 @@ func Apart(a, b *Descriptor) bool {
 }
 
 func (d *Descriptor) outlives(other *Descriptor) bool {
-	return d.Generation > other.Generation && !slices.ContainsFunc(other.Replicas, func(r Replica) bool { return !d.Removed(r.ID) })
+	return d.Generation > other.Generation && Related(d, other) && !slices.ContainsFunc(other.Replicas, func(r Replica) bool { return !d.Removed(r.ID) })
 }
 
 func compareMembers(a, b *Descriptor) int {

@@ -65,7 +65,7 @@ func (d *Descriptor) RecoveryEpoch() RecoveryEpoch {
 func (d *Descriptor) StartEpoch(epoch RecoveryEpoch, parent *Descriptor, term, index uint64) {
 	recoveries := []Recovery{{Epoch: epoch, Term: term, Index: index}}
 	if parent != nil {
-		recoveries[0].Parent = parent.RecoveryEpoch()
+		recoveries[0].Parent, d.Merged = parent.RecoveryEpoch(), parent.Merged
 		recoveries = append(recoveries, parent.Recoveries[:min(len(parent.Recoveries), maxRecoveries-1)]...)
 	}
 	d.Generation, d.Recoveries = uint64(epoch), recoveries

@@ -59,6 +59,8 @@ const (
 	FencedCommits
 	// Residency lets nodes name their zones, and policies confine keys to their regions.
 	Residency
+	// Merges lets ranges merge, and say which of their boundaries may go.
+	Merges
 )
 
 var features = [...]struct {
@@ -72,6 +74,7 @@ var features = [...]struct {
 	Books:         {"effective dates, retention, the books' settings and accounts' rules", V5},
 	ShortTimeouts: {"short timeouts", V5},
 	WholeGroups:   {"saving the survivors of a key group", V5},
+	Merges:        {"merging ranges", V5},
 	Tails:         {"nodes' reports of their tails", V5},
 	FencedCommits: {"fenced commits", V5},
 	Residency:     {"zones, and keeping keys only in their regions", V5},

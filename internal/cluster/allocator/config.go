@@ -63,7 +63,7 @@ type Store interface {
 	// Survey may leave out the replicas that follow a healthy leader, or wait to campaign.
 	Survey(done func([]stats.Report))
 	Report(id ranges.ID, done func(stats.Report, bool))
-	Split(id ranges.ID, key []byte, right ranges.ID, done func(error))
+	SplitProvisionally(id ranges.ID, key []byte, right ranges.ID, done func(error))
 	Measure(id ranges.ID, done func(size int64, err error))
 	Reconfigure(id ranges.ID, generation uint64, step ranges.Step, done func(error))
 	Forget(proofs ...*ranges.Descriptor)
@@ -85,6 +85,7 @@ type Config struct {
 	Limits Limits
 	Store  Store
 	Engine Engine
+	Merger Merger
 	// Sampler must be shown the requests that reach Store.
 	Sampler *Sampler
 	// Blockages is kept up to date, for operators' questions.

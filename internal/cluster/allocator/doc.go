@@ -1,4 +1,4 @@
-// Package allocator splits the ranges whose lease is held on this node, and moves
+// Package allocator splits and merges the ranges whose lease is held on this node, and moves
 // their replicas to where they belong. It also clears away local replicas that
 // were removed while the node was not listening, and frees removed replicas' space.
 //

@@ -174,7 +174,7 @@ func (d *driver) leftJoint() bool {
 func (d *driver) dispatch(ctx context.Context) {
 	for l := range lanes {
 		places := laneLimits[l].places
-		if l != urgent {
+		if l != urgent && l != finishing {
 			places = d.cfg.Places(places)
 		}
 		for len(d.queues[l]) > 0 && d.running[l] < places {
@@ -193,6 +193,10 @@ func (d *driver) dispatch(ctx context.Context) {
 				d.start(ctx, ended{lane: l, desc: r.Desc}, d.cfg.loadJob(r.Desc))
 			case sweeping:
 				d.start(ctx, ended{lane: l, desc: r.Desc}, d.cfg.sweepJob(r.Desc))
+			case merging:
+				d.start(ctx, ended{lane: l, desc: r.Desc}, d.cfg.mergeJob(r))
+			case finishing:
+				d.start(ctx, ended{lane: l, desc: r.Desc}, d.cfg.finishJob(r.Desc))
 			default:
 				n.watchedSince, n.fitAt = 0, 0
 				d.advance(ctx, l, r)
@@ -254,7 +258,10 @@ func (d *driver) finish(ctx context.Context, e ended) {
 	if e.split {
 		n.hotSince = 0
 	}
-	d.stirred = d.stirred || e.split || e.lane == measuring
+	if e.lane == merging && n.retry[merging].failures == maxDoublings {
+		n.slightSince = 0
+	}
+	d.stirred = d.stirred || e.split || e.merged || e.lane == measuring
 	switch r := e.report; {
 	case e.err != nil:
 		n.retry[e.lane].fail(e.lane, now)
@@ -276,11 +283,11 @@ func (d *driver) finish(ctx context.Context, e ended) {
 func (d *driver) complain(ctx context.Context, e ended) {
 	for _, routine := range []error{errNoUse, replicas.ErrNotHolder, replicas.ErrBusy, replicas.ErrTargetUnready, ranges.ErrBadChange, replica.ErrLeaseChanged} {
 		if errors.Is(e.err, routine) || ctx.Err() != nil {
-			d.cfg.Logger.Debug("a split or move must wait", "range", e.desc.ID, "why", e.err)
+			d.cfg.Logger.Debug("a split, merge or move must wait", "range", e.desc.ID, "why", e.err)
 			return
 		}
 	}
 	d.warnings.Do(func() {
-		d.cfg.Logger.Warn("a split or move failed, and will be retried", "range", e.desc.ID, "error", e.err)
+		d.cfg.Logger.Warn("a split, merge or move failed, and will be retried", "range", e.desc.ID, "error", e.err)
 	})
 }

@@ -174,7 +174,7 @@ func (f *fake) Reconfigure(id ranges.ID, generation uint64, step ranges.Step, do
 	done(err)
 }
 
-func (f *fake) Split(id ranges.ID, key []byte, right ranges.ID, done func(error)) {
+func (f *fake) SplitProvisionally(id ranges.ID, key []byte, right ranges.ID, done func(error)) {
 	defer f.lock()()
 	l, r, err := f.descs[id].Split(key, right)
 	if err == nil {

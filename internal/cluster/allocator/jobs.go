@@ -34,6 +34,8 @@ type outcome struct {
 	report *stats.Report
 	// split means that the job split the range.
 	split bool
+	// merged means that it has merged the range, or has tried to merge one that is sealed.
+	merged bool
 	// uncut is the size at which the range was found to have no place to split, or zero.
 	uncut int64
 }
@@ -89,7 +91,7 @@ func (cfg *Config) splitJob(desc *ranges.Descriptor, key []byte, why string) job
 		defer cancel()
 		id, err := cfg.NextRangeID(ctx)
 		if err == nil {
-			err = await(func(done func(error)) { cfg.Store.Split(desc.ID, key, id, done) })
+			err = await(func(done func(error)) { cfg.Store.SplitProvisionally(desc.ID, key, id, done) })
 		}
 		if err != nil {
 			return outcome{err: err}

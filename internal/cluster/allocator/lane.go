@@ -23,6 +23,9 @@ const (
 	measuring
 	sampling
 	sweeping
+	// merging is for small ranges, and finishing for those that were left sealed.
+	merging
+	finishing
 	lanes
 )
 
@@ -40,6 +43,8 @@ var laneLimits = [lanes]struct {
 	measuring: {2, time.Second},
 	sampling:  {2, 15 * time.Second},
 	sweeping:  {4, 5 * time.Second},
+	merging:   {8, time.Second},
+	finishing: {32, 50 * time.Millisecond},
 }
 
 // maxDoublings makes the longest wait 32 times the least.

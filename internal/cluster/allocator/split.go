@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// hotFor is how long load must last to split a range. Ranges never merge, so a
+	// hotFor is how long load must last to split a range. A split makes requests wait, so a
 	// burst should not.
 	hotFor = 10 * time.Second
 	// A split for load must take one request in leastShare off the busier half.

@@ -25,6 +25,9 @@ type notes struct {
 	uncut int64
 	// hotSince is zero unless the load has been high at every survey since.
 	hotSince clock.Mono
+	// slightSince is zero unless it has been small and quiet at every survey since.
+	slightSince clock.Mono
+	seenSealed  bool
 	// watchedSince and fitAt are about a learner, and zero when there is none.
 	watchedSince, fitAt clock.Mono
 }
@@ -55,7 +58,7 @@ func (d *driver) survey(reports []stats.Report, now clock.Mono) (needy bool) {
 		n := d.notes[r.Desc.ID]
 		if n == nil {
 			// Most replicas are only ever followers.
-			if !r.Serving && !forsaken(r, wall) {
+			if !r.Serving && !r.Desc.Sealed && !forsaken(r, wall) {
 				continue
 			}
 			n = new(notes)
@@ -68,6 +71,9 @@ func (d *driver) survey(reports []stats.Report, now clock.Mono) (needy bool) {
 			n.hotSince = cmp.Or(n.hotSince, now)
 		}
 
+		if n.slightSince = cmp.Or(n.slightSince, now); !d.cfg.Limits.slight(r) {
+			n.slightSince = 0
+		}
 		var p plan
 		if r.Serving && !n.busy {
 			p = inPlace.plan(r, d.cluster, &d.flow)
@@ -75,7 +81,7 @@ func (d *driver) survey(reports []stats.Report, now clock.Mono) (needy bool) {
 		if len(p.move.InTheWay) > 0 {
 			blocked[r.Desc.ID] = p.move.InTheWay
 		}
-		needy = needy || n.busy || p.action != rest
+		needy = needy || n.busy || p.action != rest || r.Desc.Sealed || n.hurries(r)
 		if l, rank, ok := d.choose(r, n, p, wall, now); ok && !n.busy {
 			d.queues[l] = append(d.queues[l], candidate{r, rank})
 		}
@@ -103,6 +109,12 @@ func scatter(id ranges.ID) uint64 { return uint64(id) * 0x9e3779b97f4a7c15 }
 // then have less to copy.
 func (d *driver) choose(r *stats.Report, n *notes, p plan, wall clock.Wall, now clock.Mono) (_ lane, rank int, ok bool) {
 	open := func(l lane) bool { return now >= n.retry[l].until }
+	if r.Desc.Sealed {
+		// A follower leaves that to its leader until the next survey.
+		tries := n.seenSealed || r.Leader == d.cfg.Node || r.Leader == 0
+		n.seenSealed = true
+		return finishing, 0, tries && open(finishing)
+	}
 	if !r.Serving {
 		return sweeping, 0, forsaken(r, wall) && open(sweeping)
 	}
@@ -125,6 +137,8 @@ func (d *driver) choose(r *stats.Report, n *notes, p plan, wall clock.Wall, now 
 		return sampling, -r.Load, true
 	case r.Unmeasured && open(measuring) && !moving:
 		return measuring, -int(r.Size), true
+	case n.ripe(r, now) && open(merging) && !moving:
+		return merging, 0, true
 	}
 	return arranging, int(p.move.Reason), moving
 }

@@ -45,14 +45,16 @@ func (cfg *Config) locate(ctx context.Context, space api.Space, span keys.Span, 
 	}
 }
 
-// sweepJob asks the directory whether a replica has been removed. Its keys may be in
+// sweepJob asks the directory whether a replica has been removed or merged away. Its keys may be in
 // several ranges by now, each of which decides for itself.
 func (cfg *Config) sweepJob(desc *ranges.Descriptor) job {
 	return func(ctx context.Context) outcome {
 		var proofs []*ranges.Descriptor
 		err := cfg.locate(ctx, desc.Space, desc.Span, spanPage, func(found *ranges.Descriptor) { proofs = append(proofs, found) })
 		self, _ := desc.On(cfg.Node)
-		if slices.ContainsFunc(proofs, func(p *ranges.Descriptor) bool { return p.Generation > desc.Generation && p.Removed(self.ID) }) {
+		if slices.ContainsFunc(proofs, func(p *ranges.Descriptor) bool {
+			return p.Generation > desc.Generation && p.Removed(self.ID) || p.Absorbs(desc)
+		}) {
 			cfg.Store.Forget(proofs...)
 		}
 		// The store may have had to keep it.

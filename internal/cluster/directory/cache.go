@@ -31,6 +31,22 @@ func (c *cache) add(descs ...*ranges.Descriptor) {
 			c.byStart.DeleteAt(rand.N(maxCached))
 		}
 		c.byStart.Set(string(d.Span.Start), d)
+		if d.Merged != 0 {
+			c.dropAbsorbed(d)
+		}
+	}
+}
+
+func (c *cache) dropAbsorbed(d *ranges.Descriptor) {
+	var gone []string
+	c.byStart.Ascend(string(d.Span.Start), func(start string, other *ranges.Descriptor) bool {
+		if d.Absorbs(other) {
+			gone = append(gone, start)
+		}
+		return d.Span.Contains(other.Span.Start)
+	})
+	for _, start := range gone {
+		c.byStart.Delete(start)
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/cluster/system"
 )
 
-// Correct publishes d after a recovery, and deletes the older entries that end inside it.
-// Those are of splits that only the lost nodes had, and no range would ever replace them.
+// Correct publishes d after a recovery or a merge, and deletes the older entries that end inside it.
+// Those are of merged ranges, or of splits that only the lost nodes had, and no range would ever replace them.
 func Correct(ctx context.Context, do system.Do, d *ranges.Descriptor) error {
 	// No entry ends between a long key and its first MaxBoundary bytes.
 	after := func(key []byte) []byte { return entryKey(keys.Next(key[:min(len(key), MaxBoundary)])) }

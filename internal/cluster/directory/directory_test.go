@@ -186,6 +186,21 @@ func TestSplitIsFoundAtEveryStageOfPublishing(t *testing.T) {
 	c.stranger(parent).expect("k20", 2, "k20-k20m")
 }
 
+func TestAMergeIsFoundWhateverIsPublishedLate(t *testing.T) {
+	c := newCluster(t)
+	_, left, right := c.split(api.Space_SPACE_USER, "k10m", 100)
+	sealed, _ := right.Seal()
+	merged, err := left.Merge(sealed)
+	err = errors.Join(err, directory.Publish(t.Context(), c.Do, left), directory.Publish(t.Context(), c.Do, right), directory.Correct(t.Context(), c.Do, merged))
+	c.cut.Store(true)
+	c.stranger(merged).expect("k10", 2, "k10-k11 k11-k12")
+	if err := errors.Join(err, directory.Publish(t.Context(), c.Do, left), directory.Publish(t.Context(), c.Do, right)); err != nil {
+		t.Fatal(err)
+	}
+	c.stranger(merged).expect("k10", 1, "k10-k11")
+	c.stranger(merged).expect("k09", 2, "k09-k10 k10-k11")
+}
+
 func TestOlderWriteInFlightLoses(t *testing.T) {
 	c := newCluster(t)
 	_, _, older := c.split(api.Space_SPACE_USER, "k10m", 100)

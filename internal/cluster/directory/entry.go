@@ -21,13 +21,15 @@ import (
 
 const (
 	// An entry is filed under its range's end, so that one forward scan from any key
-	// starts with that key's range. Ranges never merge, so every entry keeps an
-	// owner, and none has to be deleted.
+	// starts with that key's range. A range that has merged another deletes the
+	// entry of its old end.
 	byEnd = system.Directory + "end/"
 	// lastEntry sorts just after them, and is for the range with no end.
 	lastEntry = system.Directory + "end0"
 
 	generationSize = 8
+	// mergedAhead is how far past its page a read looks for a range that has merged the last ones.
+	mergedAhead = 4
 
 	// MaxBoundary is the longest key at which a user range may split. The key of its
 	// entry, and the key just after that, must be within the limit on keys.
@@ -73,11 +75,24 @@ func readPage(ctx context.Context, do system.Do, at position, limit int) ([]*ran
 	if at.before {
 		span.Start = entryKey(at.key)
 	}
-	kvs, err := do.Scan(ctx, span, limit)
+	kvs, err := do.Scan(ctx, span, limit+mergedAhead)
 	if err != nil {
 		return nil, fmt.Errorf("reading the directory: %w", err)
 	}
 	return decodeEntries(kvs)
+}
+
+// withoutMerged drops the entries that end inside a later one which has merged them. Such
+// an entry is there until that range deletes it, or for good if its publication came late.
+func withoutMerged(page []*ranges.Descriptor) []*ranges.Descriptor {
+	kept := page[:0]
+	for _, d := range page {
+		for len(kept) > 0 && d.Merged > kept[len(kept)-1].Generation && d.Span.Overlaps(kept[len(kept)-1].Span) {
+			kept = kept[:len(kept)-1]
+		}
+		kept = append(kept, d)
+	}
+	return kept
 }
 
 // readBelow returns, in key order, some of the entries just before that of d.
@@ -98,7 +113,7 @@ func decodeEntries(kvs []*api.KeyValue) (page []*ranges.Descriptor, err error) {
 			return nil, err
 		}
 	}
-	return page, nil
+	return withoutMerged(page), nil
 }
 
 // publish stores d unless the directory has it, or something newer.

@@ -73,7 +73,11 @@ func (p *publisher) round(ctx context.Context) (int, error) {
 	errs := make([]error, len(pending))
 	var wg sync.WaitGroup
 	for i, desc := range pending {
-		wg.Go(func() { errs[i] = publish(ctx, p.cfg.Do, desc) })
+		store := publish
+		if desc.Merged != 0 {
+			store = Correct
+		}
+		wg.Go(func() { errs[i] = store(ctx, p.cfg.Do, desc) })
 	}
 	wg.Wait()
 	var failure error
@@ -94,7 +98,7 @@ func (p *publisher) pending() []*ranges.Descriptor {
 	local := make(map[ranges.ID]progress, len(p.local))
 	var fresh, unchecked []*ranges.Descriptor
 	for desc, holder := range p.cfg.Store.Descriptors(api.Space_SPACE_USER) {
-		if desc.Generation == FirstGeneration {
+		if desc.Generation == FirstGeneration || desc.Sealed {
 			continue
 		}
 		held, state := holder == p.cfg.Node, p.local[desc.ID]

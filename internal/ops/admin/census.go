@@ -198,9 +198,23 @@ func (c *census) add(answers []answer[api.SurveyResponse]) {
 		c.user.addKept(a.report.GetUser())
 		c.system.addKept(a.report.GetSystem())
 	}
+	c.dropMerged()
 	// A range that was found wanting at the first look may be on the move at the second.
 	if len(findings) > 0 || len(c.findings) == 0 {
 		c.findings = findings
+	}
+}
+
+// dropMerged leaves out the ranges that have been merged away. If the latest look has found every key
+// served, any other range is one of those, whether it was served at an earlier look or still has a replica.
+func (c *census) dropMerged() {
+	latest := tally{served: map[uint64]servedRange{}}
+	for _, a := range c.answers {
+		latest.addServed(a.node.ID, a.report.GetUser())
+	}
+	if latest.whole() {
+		maps.DeleteFunc(c.user.served, func(id uint64, _ servedRange) bool { _, still := latest.served[id]; return !still })
+		clear(c.user.unserved)
 	}
 }
 

@@ -223,3 +223,5 @@ func must[T any](value T, err error) T {
 	}
 	return value
 }
+
+func (s *fakeStore) Keep(_ ranges.ID, done func(error)) { done(nil) }

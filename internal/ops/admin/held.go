@@ -48,7 +48,7 @@ func (s *Service) tryHolder(ctx context.Context, ref *api.RangeRef, act holderAc
 	if !view.GetServing() {
 		return status.Errorf(codes.Aborted, "range %d has no holder that answers: 'leasekeeper lease explain %[1]d' says why", view.GetRange().GetId())
 	}
-	holder, err := s.node(ranges.NodeID(view.GetNodeId()))
+	holder, err := s.Node(ranges.NodeID(view.GetNodeId()))
 	if err == nil {
 		ctx, cancel := context.WithTimeout(ctx, changeTimeout)
 		defer cancel()
@@ -63,7 +63,7 @@ func (s *Service) tryHolder(ctx context.Context, ref *api.RangeRef, act holderAc
 	}
 }
 
-// Split starts a range at the key, unless one starts there already.
+// Split starts a range at the key, unless one starts there already. The allocator never merges it away.
 func (s *Service) Split(ctx context.Context, req *api.SplitRequest) (resp *api.SplitResponse, err error) {
 	key := req.GetKey()
 	if group := keys.Group(key); len(group) != len(key) {
@@ -72,6 +72,10 @@ func (s *Service) Split(ctx context.Context, req *api.SplitRequest) (resp *api.S
 	err = s.atHolder(ctx, &api.RangeRef{Key: key}, func(ctx context.Context, holder api.AdminLocalServer, view *api.ReplicaView) error {
 		if bytes.Equal(startOf(view), key) {
 			resp = &api.SplitResponse{RangeId: view.GetRange().GetId(), Existed: true}
+			if view.GetRange().GetProvisional() {
+				_, err = holder.SplitHeld(ctx, &api.SplitHeldRequest{RangeId: resp.RangeId, Key: key})
+				return err
+			}
 			return nil
 		}
 		right, err := s.cfg.NextRangeID(ctx)

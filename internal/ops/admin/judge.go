@@ -204,7 +204,7 @@ func (j judge) brief(r *stats.Report) *api.ReplicaView {
 	v := &api.ReplicaView{
 		NodeId: uint32(j.self), Range: r.Desc.Proto(), Serving: r.Serving, Holder: uint32(r.Holder), Leader: uint32(r.Leader),
 		LeaseSequence: uint64(r.Lease.Sequence), LeaseExpiresUnixMilli: r.Lease.Expires.UnixMilli(),
-		Reason: string(r.Reason), PreferredRegions: j.view.Rules.Table.Preferred(r.Desc), Load: float64(r.Load), Applied: r.Applied,
+		Reason: string(r.Reason), PreferredRegions: j.view.Rules.Table.Preferred(r.Desc), Load: float64(r.Load), Applied: r.Applied, Size: r.Size,
 		Lost: encodeLost(r.Lost.Spans()),
 	}
 	if r.Serving {

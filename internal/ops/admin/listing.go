@@ -115,6 +115,7 @@ func mergePages(answers []answer[api.ReplicasResponse], start []byte, limit int)
 		}
 	}
 	page := slices.SortedFunc(maps.Values(best), func(a, b *api.ReplicaView) int { return bytes.Compare(startOf(a), startOf(b)) })
+	page = withoutMerged(page)
 	// A replica that has missed a split thinks that it still reaches start.
 	for len(page) > 1 && bytes.Compare(startOf(page[1]), start) <= 0 {
 		page = page[1:]
@@ -129,6 +130,23 @@ func mergePages(answers []answer[api.ReplicasResponse], start []byte, limit int)
 		}
 	}
 	return &api.RangesResponse{Ranges: page, Resume: horizon}
+}
+
+// withoutMerged takes views in key order, and drops those of ranges that have been merged away.
+func withoutMerged(page []*api.ReplicaView) []*api.ReplicaView {
+	var merged []*ranges.Descriptor
+	for _, v := range page {
+		if v.GetRange().GetMerged() != 0 {
+			merged = append(merged, ranges.FromProto(v.GetRange()))
+		}
+	}
+	return slices.DeleteFunc(page, func(v *api.ReplicaView) bool {
+		if len(merged) == 0 || v.GetServing() {
+			return false
+		}
+		desc := ranges.FromProto(v.GetRange())
+		return slices.ContainsFunc(merged, func(d *ranges.Descriptor) bool { return d.Absorbs(desc) })
+	})
 }
 
 // compareViews puts the better informed of two views of one range first.

@@ -31,6 +31,7 @@ type Store interface {
 	ReportPage(p stats.Page, done func([]stats.Report))
 	Report(id ranges.ID, done func(stats.Report, bool))
 	Split(id ranges.ID, key []byte, right ranges.ID, done func(error))
+	Keep(id ranges.ID, done func(error))
 	Transfer(id ranges.ID, to ranges.NodeID, done func(error))
 }
 
@@ -42,6 +43,8 @@ type Local struct {
 	RangeBytes int64
 	// OnConfirm takes an operator's word for the node's disk. Set it before the first call.
 	OnConfirm func() error
+	// Merges must be set before the first call.
+	Merges Merges
 	// Disks may be set before the first call.
 	Disks Disks
 	// Outside may be set before the first call, to residency.Eraser's.
@@ -268,14 +271,20 @@ func (l *Local) report(ctx context.Context, id ranges.ID) (*stats.Report, error)
 // SplitHeld splits a range that the node holds.
 func (l *Local) SplitHeld(ctx context.Context, req *api.SplitHeldRequest) (*api.SplitResponse, error) {
 	return &api.SplitResponse{RangeId: req.GetRightId()}, change(ctx, func(done func(error)) {
-		l.store.Split(ranges.ID(req.GetRangeId()), req.GetKey(), ranges.ID(req.GetRightId()), func(err error) {
-			if errors.Is(err, ranges.ErrBadChange) {
-				// Another split or a move has changed the range since it was looked up.
-				err = fmt.Errorf("%w: %w", replicas.ErrBusy, err)
-			}
-			done(err)
-		})
+		if id := ranges.ID(req.GetRangeId()); req.GetRightId() == 0 {
+			l.store.Keep(id, done)
+		} else {
+			l.store.Split(id, req.GetKey(), ranges.ID(req.GetRightId()), func(err error) { done(passing(err)) })
+		}
 	})
+}
+
+// passing has a change tried again if another one has altered the range since it was looked up.
+func passing(err error) error {
+	if errors.Is(err, ranges.ErrBadChange) {
+		return fmt.Errorf("%w: %w", replicas.ErrBusy, err)
+	}
+	return err
 }
 
 // TransferHeld gives away a lease that the node holds.
@@ -285,14 +294,19 @@ func (l *Local) TransferHeld(ctx context.Context, req *api.TransferHeldRequest) 
 	})
 }
 
-// change gives the store's answer the code that atHolder acts on.
+// change returns the store's answer, coded.
 func change(ctx context.Context, start func(done func(error))) error {
-	switch refusal, err := await(ctx, start); {
-	case refusal == nil:
+	refusal, err := await(ctx, start)
+	if refusal == nil {
 		return err
-	case errors.Is(refusal, replicas.ErrNotHolder), errors.Is(refusal, replicas.ErrBusy):
-		return status.Error(codes.Aborted, refusal.Error())
-	default:
-		return refusef("%v", refusal)
 	}
+	return coded(refusal)
+}
+
+// coded gives a refusal the code that atHolder acts on.
+func coded(refusal error) error {
+	if errors.Is(refusal, replicas.ErrNotHolder) || errors.Is(refusal, replicas.ErrBusy) {
+		return status.Error(codes.Aborted, refusal.Error())
+	}
+	return refusef("%v", refusal)
 }

@@ -67,7 +67,8 @@ func (s *Service) Init(stream api.Admin_InitServer) error {
 	return stream.SendAndClose(&api.InitResponse{Existed: true, ClusterId: s.cfg.Members.View().Cluster})
 }
 
-func (s *Service) node(id ranges.NodeID) (api.AdminLocalServer, error) {
+// Node returns the service of a node, which may be this one.
+func (s *Service) Node(id ranges.NodeID) (api.AdminLocalServer, error) {
 	if id == s.cfg.Node {
 		return s.cfg.Local, nil
 	}
@@ -128,7 +129,7 @@ func askAllWithin[Req, Resp any](ctx context.Context, s *Service, timeout time.D
 		asking.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			to, err := s.node(node.ID)
+			to, err := s.Node(node.ID)
 			if err == nil {
 				a.report, err = method(to, ctx, req)
 			}

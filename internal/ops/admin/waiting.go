@@ -108,7 +108,7 @@ func (s *Service) Confirm(ctx context.Context, req *api.ConfirmRequest) (*api.Co
 }
 
 func (s *Service) confirmOne(ctx context.Context, id uint32) error {
-	node, err := s.node(ranges.NodeID(id))
+	node, err := s.Node(ranges.NodeID(id))
 	if err == nil {
 		_, err = node.ConfirmDisk(ctx, &api.ConfirmDiskRequest{})
 	}

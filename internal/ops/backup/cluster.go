@@ -194,7 +194,7 @@ func (c *cluster) locate(ctx context.Context, key []byte, limit uint32) (places 
 	return places, err
 }
 
-// places covers every key. Ranges never merge, so each bound stays that of a range.
+// places covers every key. No range merges during a restore, so each bound stays that of a range.
 func (c *cluster) places(ctx context.Context) (all []place, err error) {
 	for key := []byte(nil); len(all) == 0 || len(key) > 0; key = all[len(all)-1].span.End {
 		page, err := c.locate(ctx, key, 0)

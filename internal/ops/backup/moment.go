@@ -218,12 +218,17 @@ func (s *survey) gather(ctx context.Context, v *Verified, h *backuplog.Header, s
 	adder, size := v.changes.NewAdder(), 0
 	err := h.Read(ctx, s.log(h.Shard), span, func(r backuplog.Record) error {
 		size += len(r.Key) + len(r.Data)
-		// Ranges never merge, so a deleted span lies within the piece that has its start.
+		// A deleted span is in several pieces if their ranges have merged since.
 		i := sort.Search(len(v.share)-1, func(i int) bool { return bytes.Compare(r.Key, v.share[i].End) < 0 })
-		if r.Time <= v.share[i].Time || r.Time > cut {
-			return nil
+		for first := i; i < len(v.share) && (i == first || r.Overlaps(v.share[i].span())); i++ {
+			if r.Time <= v.share[i].Time || r.Time > cut {
+				continue
+			}
+			if err := adder.Add(i, r); err != nil {
+				return err
+			}
 		}
-		return adder.Add(i, r)
+		return nil
 	})
 	if progress.Bytes.Add(int64(size)); err != nil {
 		return err

@@ -52,7 +52,7 @@ type picture struct {
 	// survey is nil until the first has finished.
 	survey *api.StatusResponse
 	// user and system count ranges. A survey misses a range whose replicas are all
-	// silent, but ranges never merge, so the highest count is the right one.
+	// silent, so the count falls only with one that has found every key served.
 	user, system uint64
 }
 
@@ -159,6 +159,9 @@ func (w *watch) keepSurveying(ctx context.Context, pulsed <-chan struct{}) {
 	for pause := time.Duration(0); system.Pause(ctx, pause); {
 		survey, err := w.survey(ctx)
 		w.update(ctx, func(p *picture) {
+			if err == nil && survey.GetMissingCount() == 0 && survey.GetUser().GetLeased() == survey.GetUser().GetTotal() {
+				p.user = 0
+			}
 			if err == nil {
 				p.survey, p.user, p.system = survey, max(p.user, survey.GetUser().GetTotal()), max(p.system, survey.GetSystem().GetTotal())
 			}

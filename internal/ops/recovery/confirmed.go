@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"sort"
@@ -72,7 +73,7 @@ func (p *Plan) fallsBehind(earlier *Plan) bool {
 			if precedes(r, was) {
 				break
 			}
-			if was.Source != nil && !r.Older && (r.Source == nil || comparePositions(r.Source.GetHead(), was.Source.GetHead()) < 0) {
+			if was.Source != nil && !r.Older && (r.Source == nil || cmp.Or(compareMerges(r.Source, was.Source), comparePositions(r.Source.GetHead(), was.Source.GetHead())) < 0) {
 				return true
 			}
 		}

@@ -55,6 +55,8 @@ type Plan struct {
 	lastRange  ranges.ID
 	generation uint64
 	outset     outset
+	// merges means that some copy shows ranges to merge, and so the upgrade from 0.4 to be final.
+	merges bool
 }
 
 // Rebuild is one range that would start afresh.
@@ -103,6 +105,7 @@ func NewPlan(c *Census, opts Options) (*Plan, error) {
 			if id := ranges.ID(held.GetRange().GetId()); id < madeUpIDs {
 				p.lastRange = max(p.lastRange, id)
 			}
+			p.merges = p.merges || desc.GetMerged() != 0 || desc.GetSealed()
 			p.generation = max(p.generation, held.GetRange().GetGeneration())
 			p.outset.pass(held, c.Taken)
 		}
@@ -110,19 +113,24 @@ func NewPlan(c *Census, opts Options) (*Plan, error) {
 	p.outset.startEpoch(c, p.generation)
 	named := map[ranges.NodeID]bool{}
 	for _, space := range []api.Space{api.Space_SPACE_SYSTEM, api.Space_SPACE_USER} {
+		var before *ranges.Descriptor
 		for _, s := range c.stretches(space) {
-			if desc := s.current(); p.works(&s, desc) {
+			if desc := s.current(); p.works(&s, desc) && !orphaned(desc, before) {
+				before = desc
 				p.keep(&s, desc)
 				p.choose(&s, desc)
 				p.noteUnproved(&s, desc)
 			} else {
+				before = nil
 				p.lose(&s, opts.CreateEmpty)
 			}
 		}
 	}
 	for _, r := range p.Ranges {
 		p.describe(r)
-		p.outset.begin(r)
+		if p.outset.begin(r); p.merges {
+			r.Desc.EndSince = r.Desc.Generation // A sealed range from before may have been merged by the lost nodes.
+		}
 		r.noteMembers(named)
 	}
 	// Keys whose last members are not known may be on any node that was leaving, where they would be served again.
@@ -140,6 +148,12 @@ func NewPlan(c *Census, opts Options) (*Plan, error) {
 		p.Absent = c.absentApplicants()
 	}
 	return p, nil
+}
+
+// orphaned reports whether a range is sealed, and can never be merged. before is the range that has
+// the keys before a stretch of it, or nil if those are to be rebuilt.
+func orphaned(desc, before *ranges.Descriptor) bool {
+	return desc.Sealed && (before == nil || before.EndSince >= desc.Generation)
 }
 
 // noteMembers adds the nodes that may still be members of the range. Old files that have been
@@ -311,7 +325,7 @@ func (p *Plan) complete(r *Rebuild, applied *ranges.Descriptor) bool {
 		})
 	}
 	// The others may have been on either side of a joint configuration, where one half is enough.
-	return r.Source.live() && applied.Generation == p.latest[applied.ID].GetGeneration() && (!applied.Joint() || applied.Majority(survives)) &&
+	return r.Source.live() && !applied.Sealed && applied.Generation == p.latest[applied.ID].GetGeneration() && (!applied.Joint() || applied.Majority(survives)) &&
 		!applied.Majority(func(member ranges.Replica) bool { return !survives(member) })
 }
 

@@ -99,6 +99,12 @@ func TestWhichRangesAreRebuiltAndFromWhat(t *testing.T) {
 		c.Damaged, c.Stranded = []*api.KeySpan{{Start: []byte("a"), End: []byte("b")}}, true
 	}
 	withoutIDs := func(c *api.RangeCopy) { c.LostRequestIds, c.Stranded = true, true }
+	sealed := func(node uint32) held {
+		return held{node: node, id: 10, generation: 3, start: "m", term: 7, index: 900, edit: func(c *api.RangeCopy) { c.Range.Sealed = true }}
+	}
+	merged := func(node uint32) held {
+		return held{node: node, id: 9, generation: 4, term: 2, index: 30, edit: func(c *api.RangeCopy) { c.Range.Merged = 4 }}
+	}
 	old := func(c *api.RangeCopy) { c.OldFiles = &api.OldFiles{NodeId: 3} }
 	remnant := func(c *api.RangeCopy) { c.Remnant, c.Span.Start = true, []byte("m") }
 	for _, c := range []struct {
@@ -124,6 +130,11 @@ func TestWhichRangesAreRebuiltAndFromWhat(t *testing.T) {
 			want: `9 ["", "m") on 1 2; new ["m", end) on 2 1`},
 		{name: "that parent's range works", answering: []uint32{1, 2, 3}, copies: []held{left(1), left(3), whole(2, 2, 10)}, want: `new ["m", end) on 2 1 catching up`},
 		{name: "it has since left a remnant", answering: []uint32{1, 2, 3}, copies: []held{left(1), left(2), left(3), with(whole(2, 2, 10), remnant)}, want: `new ["m", end) on 2 1`},
+		{name: "a merged range beats the longer log of one that it has merged", answering: []uint32{1, 2}, copies: []held{merged(1), sealed(2)},
+			want: `9 ["", end) on 1 2`},
+		{name: "a sealed range will be merged", answering: []uint32{1, 2, 3}, copies: []held{left(1), left(2), left(3), sealed(1), sealed(2), sealed(3)}},
+		{name: "unless the one before it is rebuilt", answering: []uint32{1, 2, 3}, copies: []held{with(left(1), old), sealed(1), sealed(2), sealed(3)},
+			want: `9 ["", "m") on 1 2; 10 ["m", end) on 1 2 3`},
 		{name: "no copy is left", answering: []uint32{1, 2, 3}, copies: []held{left(1), left(2), left(3)}, want: `missing ["m", end)`},
 		{name: "and the operator accepts that", answering: []uint32{1, 2, 3}, copies: []held{left(1), left(2), left(3)}, createEmpty: true, want: `new ["m", end) on 1 2 empty`},
 		{name: "a sound replica will repair the others", answering: []uint32{1, 2, 3}, copies: []held{with(whole(1, 2, 5), stranded), with(whole(2, 2, 5), stranded), whole(3, 2, 5)}},

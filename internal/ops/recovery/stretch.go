@@ -83,9 +83,15 @@ func (c *Census) stretches(space api.Space) (all []stretch) {
 // byLog orders copies by where their logs end. Of two logs, the one that ends later
 // has every committed entry that the other has, as in an election. A split's right half goes
 // on from its parent's position, so that holds across splits too. A higher recovery epoch
-// comes first, since an operator has chosen it whatever the logs of the lower ones had.
+// comes first, since an operator has chosen it whatever the logs of the lower ones had. Then comes
+// the later merge, since the keys of a range that is merged away go on in another log.
 func byLog(a, b *Copy) int {
-	return cmp.Or(cmp.Compare(a.epoch(), b.epoch()), comparePositions(a.GetLast(), b.GetLast()))
+	return cmp.Or(cmp.Compare(a.epoch(), b.epoch()), compareMerges(a, b), comparePositions(a.GetLast(), b.GetLast()))
+}
+
+// compareMerges goes only by merges that have committed, since a copy leaves out any other in its log.
+func compareMerges(a, b *Copy) int {
+	return cmp.Compare(a.GetRange().GetMerged(), b.GetRange().GetMerged())
 }
 
 func (c *Copy) epoch() uint64 {
@@ -106,7 +112,7 @@ func (s *stretch) sources() []*Copy {
 
 // sameData reports whether two copies differ at most in entries that changed no key.
 func sameData(a, b *Copy) bool {
-	return comparePositions(a.GetHead(), b.GetHead()) == 0 && a.GetRevision() == b.GetRevision()
+	return compareMerges(a, b) == 0 && comparePositions(a.GetHead(), b.GetHead()) == 0 && a.GetRevision() == b.GetRevision()
 }
 
 // newest returns the copy to rebuild from, or nil. A sound one comes before a later one with

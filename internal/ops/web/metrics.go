@@ -46,6 +46,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	counter("delayed_requests", "Requests that waited over 100 ms for their turn.", s.Delays)
 	counter("lease_waits", "Requests that were parked until a range had a holder.", s.Waits)
 	counter("splits", "Range splits.", s.Splits)
+	counter("merges", "Range merges.", s.Merges)
 	counter("checkpoints", "Flushes of the state that let the log be cut.", s.Checkpoints)
 	counter("snapshots_sent", "Snapshots sent.", s.SnapshotsSent)
 	counter("snapshots_failed", "Snapshots that could not be sent.", s.FailedSnapshots)

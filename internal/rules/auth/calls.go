@@ -47,7 +47,7 @@ var calls = tabulate(map[string]map[Class][]string{
 	},
 	"leasekeeper.v1.Admin": {
 		Query:   {"Status", "Ranges", "Explain", "Remaining", "SafeToStop", "ListPlacement", "PlacementProgress"},
-		Command: {"Init", "Split", "Transfer", "MarkNode", "Confirm", "SetPlacement"},
+		Command: {"Init", "Split", "Merge", "Transfer", "MarkNode", "Confirm", "SetPlacement"},
 	},
 	"leasekeeper.v1.Upgrade": {Query: {"Status"}, Command: {"Finalize"}},
 	"leasekeeper.v1.Backup": {

@@ -49,6 +49,8 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 	switch {
 	case c.Kind == Nothing:
 		return out
+	case s.Desc.Sealed && refusedWhenSealed(c.Kind):
+		return Outcome{Refused: fmt.Errorf("%w: range %d is sealed", ranges.ErrBadChange, s.Desc.ID)}
 	case c.Kind == NewEpoch:
 		return Outcome{Refused: s.startEpoch(c.Recovery, c.Forked)}
 	case c.Kind == Acquire:
@@ -66,8 +68,14 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 	} else if out.Prolonged && s.Lease.Expires == c.Period.Expires {
 		s.Redated = 0
 	}
+	if c.Kind == Release && !c.Early {
+		s.Lease = s.Lease.Release(c.Target)
+	}
+	if s.Desc.Sealed {
+		return out // Its keys may be taking writes elsewhere, so it closes no time, and gives no backup a mark.
+	}
 	s.Mark, s.Epoch = max(s.Mark, c.Mark), max(s.Epoch, c.Epoch)
-	if (c.Kind == Write || c.Kind == Split) && c.Over != s.Head || s.backdates(c) {
+	if (c.Kind == Write || c.Kind == Split || c.Kind == Seal || c.Kind == Merge) && c.Over != s.Head || s.backdates(c) {
 		out.Refused = ErrOutOfOrder
 		return out
 	}
@@ -77,12 +85,14 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 	}
 
 	switch c.Kind {
-	case Release:
-		if !c.Early {
-			s.Lease = s.Lease.Release(c.Target)
-		}
 	case Split:
-		out.Right, out.Refused = s.split(c.Data, c.Right)
+		out.Right, out.Refused = s.split(c)
+	case Seal:
+		out.Refused = s.seal()
+	case Merge:
+		out.Refused = s.merge(c.Sealed)
+	case Keep:
+		s.keep()
 	case Reconfigure:
 		out.Refused = s.reconfigure(c.Generation, c.Step)
 	case Write:
@@ -130,11 +140,12 @@ func imports(request []byte) bool {
 	return req.UnmarshalVTUnsafe(request) == nil && batch.Imported(req.Batch) != nil
 }
 
-func (s *State) split(key []byte, id ranges.ID) (*State, error) {
-	left, right, err := s.Desc.Split(key, id)
+func (s *State) split(c *Command) (*State, error) {
+	left, right, err := s.Desc.Split(c.Data, c.Right)
 	if err != nil {
 		return nil, err
 	}
+	right.Provisional = c.Provisional
 	s.Desc, s.Size, s.Unmeasured = left, s.Size/2, s.Unmeasured || s.Size != 0
 	if !s.Format1 {
 		s.Head = s.Applied

@@ -34,6 +34,11 @@ const (
 	Prove Kind = 10
 	// NewEpoch starts a recovery epoch. It needs no lease, and ends any that there is.
 	NewEpoch Kind = 11
+	// Seal stops the range for good, and Merge takes in the sealed range that follows.
+	Seal  Kind = 14
+	Merge Kind = 15
+	// Keep makes the range no longer provisional.
+	Keep Kind = 16
 )
 
 // LossChange marks the keys in Span as lost, or as lost no longer.
@@ -81,9 +86,9 @@ type Command struct {
 	// Release: who should acquire next.
 	Target ranges.ReplicaID
 	// Write: its effects. Request: the request. Split: the first key of the right half.
-	// Resize: the end of the span that was measured.
+	// Resize: the end of the span that was measured. Merge: the keys and request IDs.
 	Data []byte
-	// Write and Split: the State.Head that it was evaluated over.
+	// Write, Split, Seal and Merge: the State.Head that it was evaluated over.
 	Over Position
 	// Write: the range's revision afterwards, the change in its size, and whether the
 	// range may go on importing. A Resize has only the change.
@@ -95,8 +100,11 @@ type Command struct {
 	Books *account.Books
 	// Write: State.Parts afterwards.
 	Parts int
-	// Split: the right half's ID.
-	Right ranges.ID
+	// Split: the right half's ID, and whether it is provisional.
+	Right       ranges.ID
+	Provisional bool
+	// Merge: the range that it takes in.
+	Sealed *State
 	// Reconfigure: the step, and the generation that it was planned for. Outbid: the generation to pass.
 	Step       ranges.Step
 	Generation uint64

@@ -24,6 +24,9 @@ const (
 	earlyRelease Kind = 32
 )
 
+// provisionalSplit is how a Split is logged if it is Provisional.
+const provisionalSplit Kind = 17
+
 // successionPrefix is no kind. It comes before a command that has a Succession, with that.
 const successionPrefix Kind = 20
 
@@ -55,6 +58,8 @@ func (c *Command) logged() Kind {
 		return earlyAcquire
 	case c.Early:
 		return earlyRelease
+	case c.Provisional:
+		return provisionalSplit
 	}
 	return c.Kind
 }
@@ -66,6 +71,8 @@ func (c *Command) Least() version.Cluster {
 		return version.Books.Least()
 	case c.Early:
 		return version.FencedCommits.Least()
+	case c.Provisional, c.Kind == Seal, c.Kind == Merge, c.Kind == Keep:
+		return version.Merges.Least()
 	}
 	return version.Oldest
 }
@@ -73,7 +80,7 @@ func (c *Command) Least() version.Cluster {
 // layout lists the fields that each kind logs, in order. It both writes and reads them.
 func (c *Command) layout(logged Kind, x *codec) {
 	switch logged {
-	case Nothing, Renew, Request:
+	case Nothing, Renew, Request, Keep:
 	case Acquire, earlyAcquire:
 		if x.reading {
 			c.Kind, c.Early = Acquire, logged == earlyAcquire
@@ -84,7 +91,13 @@ func (c *Command) layout(logged Kind, x *codec) {
 	case Release, earlyRelease:
 		c.Kind, c.Early = Release, logged == earlyRelease
 		integer(x, &c.Target)
-	case Split:
+	case Seal:
+		x.position(&c.Over)
+	case Merge:
+		x.position(&c.Over)
+		x.sealed(&c.Sealed)
+	case Split, provisionalSplit:
+		c.Kind, c.Provisional = Split, logged == provisionalSplit
 		if integer(x, &c.Right); !c.Format1 {
 			x.position(&c.Over)
 		}
@@ -248,6 +261,8 @@ func unlogged(logged Kind) Kind {
 		return Acquire
 	case earlyRelease:
 		return Release
+	case provisionalSplit:
+		return Split
 	default:
 		return logged
 	}

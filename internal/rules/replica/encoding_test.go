@@ -34,6 +34,12 @@ var commands = []Command{
 	{Kind: Prove, Sequence: 3, Names: []proof.Name{{Replica: 2, Incarnation: 1 << 63}, {Replica: 4, Incarnation: 6}}},
 	{Kind: NewEpoch, Recovery: 1 << 50, Forked: true},
 	{Kind: Split, Sequence: 3, Data: []byte("c"), Right: 8, Over: Position{20, 5}},
+	{Kind: Split, Sequence: 3, Data: []byte("c"), Right: 8, Provisional: true},
+	{Kind: Seal, Sequence: 3, Over: Position{20, 5}},
+	{Kind: Keep, Sequence: 3},
+	{Kind: Merge, Sequence: 3, Data: []byte("contents"), Over: Position{20, 5}, Sealed: &State{
+		Desc: &ranges.Descriptor{ID: 8, Span: keys.Span{Start: []byte("m")}, Generation: 9, Merged: 7, EndSince: 8, Provisional: true, Sealed: true}, Revision: 4,
+	}},
 	{Kind: Reconfigure, Sequence: 3, Generation: 4, Step: ranges.Step{Kind: ranges.EnterJoint, Node: 4, Region: "west", Outgoing: 3}},
 }
 

@@ -41,7 +41,7 @@ type State struct {
 	// Applied is the last entry to be applied. The right half of a split starts at
 	// its parent's position.
 	Applied Position
-	// Head is the last Write or Split that took effect. The next must have been
+	// Head is the last Write, Split or Merge that took effect. The next must have been
 	// evaluated over it, or it would store what was computed from other data.
 	Head Position
 	// Born is the split that made the range its right half, or zero if that is not known.
@@ -72,7 +72,7 @@ type State struct {
 	Time, LastWrite clock.Timestamp
 	// Closed is the closed timestamp. Every change to the range's keys that commits by then has been
 	// applied, and any read that starts now sees it. It stays below the oldest open part of a
-	// transaction, which commits no earlier than it was prepared.
+	// transaction, which commits no earlier than it was prepared. So it falls if a merge brings one in.
 	Closed clock.Timestamp
 	// Parts is at least the number of transactions' records that the range stores. While it is
 	// zero, a new holder need not look for any. Both halves of a split inherit it, and each

@@ -40,6 +40,22 @@ func FuzzSnapshot(f *testing.F) {
 	})
 }
 
+// Whatever passes the check can be stored.
+func FuzzContents(f *testing.F) {
+	n := newNode(f)
+	st := n.create(1, "b", "m")
+	n.write(st, request(id(now, 1), put("c", "value")))
+	addUnframed(f, n.snapshot(st))
+	f.Fuzz(func(t *testing.T, header, records []byte) {
+		contents := Contents(framed(header, records))
+		if _, err := contents.Check(); err == nil {
+			w := n.NewWriter()
+			w.Absorb(contents)
+			must(t, w.Commit())
+		}
+	})
+}
+
 func FuzzExport(f *testing.F) {
 	n := newNode(f)
 	st := n.create(1, "b", "m")

@@ -23,7 +23,7 @@ const (
 	noteHeadLen = 2
 )
 
-// Births lists the ranges that were made by splits of one range and of its ancestors,
+// Births lists the ranges that were made by splits of one range and of its ancestors, merged ones included,
 // oldest first. A range's ID is proposed only once, so each proves that the entry
 // which names it has committed. A list that may lack some starts with a zero.
 type Births []ranges.ID
@@ -37,6 +37,18 @@ func (b Births) With(id ranges.ID) Births {
 		b = b[len(b)-maxBirths+2:].WithGap()
 	}
 	return append(slices.Clip(b), id)
+}
+
+// Join returns the list of a range that has merged another.
+func (b Births) Join(other Births) Births {
+	for _, id := range other {
+		if id == 0 {
+			b = b.WithGap()
+		} else if !slices.Contains(b, id) {
+			b = b.With(id)
+		}
+	}
+	return b
 }
 
 // WithGap returns a list that proves the same splits, and says nothing of any other.

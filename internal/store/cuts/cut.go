@@ -30,6 +30,8 @@ const (
 	// markRetries is how long a leader keeps trying to log a mark. After that it is left to
 	// the range's next entry, so that one stuck range does not keep other backups out.
 	markRetries = 3 * time.Second
+	// sealPause outlasts the wait between a backup's first cuts.
+	sealPause = 10 * time.Second
 )
 
 var errTooManyCuts = fmt.Errorf("the node is at its limit of %d backups at once", maxCuts)
@@ -49,6 +51,8 @@ type Service struct {
 	// resumedAt, and nextMarks is when to go on with them.
 	unmarked             []*replicas.Replica
 	resumedAt, nextMarks clock.Mono
+	// sealsFrom is sealPause after the latest hold.
+	sealsFrom clock.Mono
 }
 
 // New takes the parts of the store that it is built on.
@@ -113,7 +117,7 @@ func (s *Service) Hold(named cut.Process, epoch cut.Epoch, done func(*Cut, error
 			return
 		}
 		c := &Cut{service: s, epoch: epoch, byRange: map[ranges.ID]*Pin{}}
-		s.open = append(s.open, c)
+		s.open, s.sealsFrom = append(s.open, c), s.loop.Now.Mono.Add(sealPause)
 		done(c, nil)
 	}, func() { done(nil, loop.ErrStopped) })
 }
@@ -243,6 +247,13 @@ func (s *Service) HoldsAcquisition(r *replicas.Replica) bool {
 	s.acquirers = append(s.acquirers, r)
 	return true
 }
+
+// HoldsSeal reports whether a backup may be about to try again. A cut fails if a range
+// was sealed before it and is merged after it, and the next one should find no such range.
+func (s *Service) HoldsSeal() bool { return s.loop.Now.Mono < s.sealsFrom }
+
+// HoldsMerge reports whether the gate is closed. A merge could bring in writes from after the backup's instant.
+func (s *Service) HoldsMerge() bool { return s.gate.Holding() }
 
 // releaseHeld lets go of whatever waits for the gate, if that is open.
 func (s *Service) releaseHeld() {

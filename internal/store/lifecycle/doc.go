@@ -1,5 +1,5 @@
 // Package lifecycle makes and removes a node's replicas: at a start, by a split or a snapshot, and
-// when a range has removed one or an operator has overridden its history.
+// when a range has removed one, has been merged away, or an operator has overridden its history.
 //
 // Keys and logs are deleted only on proof, which is a descriptor that their range has committed and
 // that no longer lists the replica. A tombstone then keeps a late snapshot from bringing the replica

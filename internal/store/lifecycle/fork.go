@@ -3,6 +3,7 @@ package lifecycle
 import (
 	"bytes"
 	"fmt"
+	"maps"
 	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -75,15 +76,18 @@ func (in *Incoming) checkForks() error {
 	s, desc := in.service, in.State.Desc
 	forked := s.awaitsOverride(desc)
 	for _, e := range s.replicas.Overlapping(desc) {
+		if desc.Absorbs(e.Desc) {
+			continue // Its replicas and its log have other numbers, and it may well go on leading.
+		}
 		// A recovery's own copy is never accepted, and replaces what the operator has chosen to.
-		if in.accepted && (in.conflictsWith(e.Replica) || e.Desc.ID != desc.ID && s.disputed[e.Replica]) {
+		if _, disputed := s.disputed[e.Replica]; in.accepted && (in.conflictsWith(e.Replica) || e.Desc.ID != desc.ID && disputed) {
 			s.StopForked(e.Replica)
 			forked = true
 		}
 		// Splits raise terms, so another history's parent looks like one that is behind. Only its followers can tell a leader which it is.
 		if r := e.Replica; e.Desc.ID != desc.ID && e.Desc.Generation < desc.Generation && r.Group.Leading() && r.HearsQuorum() {
 			if in.conflictsWith(r) {
-				s.disputed[r] = true
+				s.disputed[r] = e.Desc.RecoveryEpoch()
 			}
 			return fmt.Errorf("range %d has gone on here without the split that made range %d", e.Desc.ID, desc.ID)
 		}
@@ -94,16 +98,24 @@ func (in *Incoming) checkForks() error {
 	return nil
 }
 
+func (s *Service) forgetDisputes() {
+	maps.DeleteFunc(s.disputed, func(r *replicas.Replica, in ranges.RecoveryEpoch) bool {
+		return r.Closed || r.State.Desc.RecoveryEpoch() != in
+	})
+}
+
 // conflictsWith reports whether the snapshot cannot follow from a replica whose generation is no higher.
 func (in *Incoming) conflictsWith(r *replicas.Replica) bool {
 	ours, theirs, born := r.State.Desc, in.State.Desc, in.State.Born
 	switch {
 	case ranges.Diverged(ours, theirs):
 		return true
-	case !ours.Span.Covers(theirs.Span):
-		return true // Ranges never merge.
+	case theirs.Merged <= ours.Generation && (theirs.Merged != ours.Merged || !ours.Span.Covers(theirs.Span)):
+		return true // Only a merge gives a range more keys, and there has been none since.
 	case ours.ID == theirs.ID:
 		return rivals(in.State.Lease, r.State.Lease)
+	case !ranges.Related(ours, theirs):
+		return false
 	}
 	// The snapshot is of a half of the replica's range. One history does not split twice at a key, or go past a split without it.
 	return born.Term != 0 && (ours.Generation == theirs.Generation || !r.State.Applied.Before(born) || bytes.Equal(ours.Span.Start, theirs.Span.Start))
@@ -113,7 +125,7 @@ func (in *Incoming) conflictsWith(r *replicas.Replica) bool {
 // history, and reports whether there are any. No append or snapshot would ever show that conflict.
 func (s *Service) stopRemoved(proof *ranges.Descriptor) (some bool) {
 	for _, e := range s.replicas.Overlapping(proof) {
-		// Ranges never merge, so one that a later range covers was split off in another history.
+		// Unless it has been merged away, one that a later range covers was split off in another history.
 		meant := e.Desc.ID == proof.ID || proof.Generation > e.Desc.Generation && proof.Span.Covers(e.Desc.Span)
 		if r := e.Replica; meant && proof.Removed(r.Self) && ranges.Diverged(proof, e.Desc) {
 			s.StopForked(r)
@@ -129,7 +141,6 @@ func (s *Service) StopForked(r *replicas.Replica) {
 		return
 	}
 	s.startLeaving(r, s.StopForked)
-	delete(s.disputed, r)
 	s.loop.Post(func() {
 		s.afterWholeLog(r, func() {
 			desc := r.State.Desc

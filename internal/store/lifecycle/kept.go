@@ -45,7 +45,8 @@ func Lacks(current *ranges.Descriptor, held *api.RangeCopy) bool {
 	if lastWrite.GetIndex() == 0 && held.GetRevision() > 1 && !held.GetImporting() {
 		lastWrite = held.GetLast() // Format 1 did not record its last write.
 	}
-	return lastWrite.GetIndex() != 0 && !current.Continues(epoch, lastWrite.GetTerm(), lastWrite.GetIndex())
+	// Positions on the two sides of a merge cannot be compared.
+	return lastWrite.GetIndex() != 0 && (current.Merged != held.GetRange().GetMerged() || !current.Continues(epoch, lastWrite.GetTerm(), lastWrite.GetIndex()))
 }
 
 // MayLack is Lacks, and is also true if the range has been rebuilt since the copy with no recovery

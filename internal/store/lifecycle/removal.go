@@ -129,6 +129,9 @@ func (s *Service) adopt(st replica.State, births state.Births) *replicas.Replica
 
 func (s *Service) claimLeftovers(r *replicas.Replica) {
 	delete(s.Leftovers.logs, r.Group.Key())
+	if len(r.LoggedMerges()) > 0 {
+		s.noteMerging(r)
+	}
 	s.takeRemnants(r.State.Desc, func(*state.Remnant) bool { return true })
 	// A commit index is not saved until the next entry, so after a crash the only sign that
 	// a split was applied may be the log of its right half.
@@ -166,7 +169,7 @@ func (s *Service) takeRemnants(desc *ranges.Descriptor, wanted func(*state.Remna
 	s.Leftovers.Remnants = append(s.Leftovers.Remnants, made...)
 	for _, m := range gone {
 		// A range keeps its first key, and an ancestor that still has it is of an earlier generation. So this one
-		// was split off only in an older epoch, or only in a fenced replica's log, and no proof will ever name it.
+		// has been merged away, or was split off only in an older epoch, or only in a fenced replica's log, and no proof will ever name it.
 		was := m.State.Desc
 		later := desc.RecoveryEpoch() > was.RecoveryEpoch() || desc.Generation >= was.Generation && !stopped(&m)
 		if was.ID != desc.ID && later && desc.Span.Contains(was.Span.Start) {
@@ -191,6 +194,9 @@ func (s *Service) release(proof *ranges.Descriptor, births state.Births) {
 	if r := s.replicas.Get(proof.ID); r != nil && proof.Removed(r.Self) {
 		s.retire(r)
 	}
+	for _, e := range s.absorbed(proof) {
+		s.dissolve(e.Replica, proof)
+	}
 	s.collectGarbage(proof)
 }
 
@@ -212,6 +218,8 @@ func (s *Service) collectGarbage(proof *ranges.Descriptor) {
 	removed := func(m *state.Remnant) bool {
 		if _, member := proof.On(s.loop.Node); member && stopped(m) {
 			return false // The range has not removed this node, and will send it a snapshot.
+		} else if !ranges.Related(proof, m.State.Desc) {
+			return proof.Generation > m.State.Desc.Generation && !member
 		}
 		// Both halves of a split inherit the parent's replica IDs.
 		self, _ := m.State.Desc.On(s.loop.Node)
@@ -262,17 +270,24 @@ func (s *Service) Owns(desc *ranges.Descriptor) bool {
 
 // TellRemoved gives a replica that has left the range the proof of that.
 func (s *Service) TellRemoved(r *replicas.Replica, gone ranges.Replica) {
-	body := r.Births.Append(wire.AppendBytes(nil, replica.EncodeDescriptor(r.State.Desc)))
-	r.Correspondent(gone).Send(peer.RemovedTopic, 0, wire.AppendBool(body, false)) // Release 0.4 expects a flag, which it ignores.
+	s.sendProof(r, gone, r.State.Desc)
 }
 
-// HearRemoved takes a peer's proof that a range has removed its replica on this node.
+func (s *Service) sendProof(r *replicas.Replica, to ranges.Replica, proof *ranges.Descriptor) {
+	body := r.Births.Append(wire.AppendBytes(nil, replica.EncodeDescriptor(proof)))
+	r.Correspondent(to).Send(peer.RemovedTopic, 0, wire.AppendBool(body, false)) // Release 0.4 expects a flag, which it ignores.
+}
+
+// HearRemoved takes a peer's proof that a range has removed its replica on this node, or has been merged away.
 func (s *Service) HearRemoved(a *peer.OutOfBand) {
 	proof, err := replica.DecodeDescriptor(a.Body.Bytes())
 	births := state.ReadBirths(&a.Body)
 	a.Body.Rest() // Release 0.4 goes on with a flag and a list of nodes.
-	if err != nil || proof.ID != a.Sender.Envelope.Range {
+	if err != nil || proof.ID != a.Sender.Envelope.Range && proof.Merged == 0 {
 		a.Body.Fail()
+	}
+	if err == nil && proof.ID != a.Sender.Envelope.Range {
+		births = births.WithGap() // They are those of only one of the ranges that have been merged.
 	}
 	if !a.Malformed() && s.admit(proof, births) == nil && !s.stopRemoved(proof) {
 		s.release(proof, births)
@@ -296,7 +311,8 @@ func (s *Service) Forget(proofs ...*ranges.Descriptor) {
 			}
 		}
 		for _, proof := range proofs {
-			if r := s.replicas.Get(proof.ID); !s.stopRemoved(proof) && (r == nil || len(r.LoggedSplits()) == 0) {
+			undecided := func(e replicas.Entry) bool { return len(e.Replica.LoggedSplits()) > 0 }
+			if r := s.replicas.Get(proof.ID); !s.stopRemoved(proof) && (r == nil || len(r.LoggedSplits()) == 0) && !slices.ContainsFunc(s.absorbed(proof), undecided) {
 				s.release(proof, nil)
 			}
 		}

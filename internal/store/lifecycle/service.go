@@ -38,13 +38,16 @@ type Service struct {
 	pleas      pleas
 	// disputed has the leaders that have refused a half of another history. The snapshot of a later
 	// half may be the first to come once they no longer lead, and would not show the conflict.
-	disputed map[*replicas.Replica]bool
+	// Each has the recovery epoch that it was in, since an override settles the dispute.
+	disputed map[*replicas.Replica]ranges.RecoveryEpoch
 	// leavers has the replicas that heed no message, because they are about to stop or be fenced.
 	// Each has the method that it is leaving by.
 	leavers map[*replicas.Replica]func(*replicas.Replica)
 	// resisting has, for each replica that ignores an overriding leader, when it will stop.
 	resisting map[*replicas.Replica]clock.Mono
 	incoming  []*Incoming
+	// merging has every replica whose log has a merge that it has yet to apply, and some that had one until lately.
+	merging []*replicas.Replica
 	// Installs lists the ranges being replaced, as they were and as they will be.
 	Installs []*ranges.Descriptor
 	// garbage lists destroyed replicas. Their logs go once the tombstones are durable.
@@ -59,7 +62,7 @@ type Service struct {
 func New(l *loop.Loop, peers *peer.Set, server *serve.Server, applier *apply.Applier, set *replicas.Set) *Service {
 	return &Service{
 		loop: l, peers: peers, server: server, applier: applier, replicas: set,
-		disputed: map[*replicas.Replica]bool{},
+		disputed: map[*replicas.Replica]ranges.RecoveryEpoch{},
 		leavers:  map[*replicas.Replica]func(*replicas.Replica){}, resisting: map[*replicas.Replica]clock.Mono{},
 	}
 }
@@ -135,6 +138,8 @@ func (s *Service) Start(found *Stored) error {
 func (s *Service) Tick() {
 	s.saveNext()
 	s.forgetOverrides()
+	s.forgetMerges()
+	s.forgetDisputes()
 }
 
 // checkBothKept notices a log or an engine that has lost all its files, and so has

@@ -159,21 +159,30 @@ func (in *Incoming) check() error {
 // checkOwners says why the present owners of the snapshot's keys must keep them.
 func (in *Incoming) checkOwners() error {
 	s, desc := in.service, in.State.Desc
-	newer := func(m state.Remnant) bool {
-		return RemnantOverlaps(&m, desc) && m.State.Desc.Generation > desc.Generation && m.State.Desc.RecoveryEpoch() >= desc.RecoveryEpoch()
-	}
 	overlapping := s.replicas.Overlapping(desc)
-	if slices.ContainsFunc(s.Leftovers.Remnants, newer) || slices.ContainsFunc(overlapping, func(e replicas.Entry) bool { return e.Desc.Generation > desc.Generation }) {
+	if s.hasNewerRemnant(desc) || slices.ContainsFunc(overlapping, func(e replicas.Entry) bool { return e.Desc.Generation > desc.Generation }) {
 		return fmt.Errorf("the snapshot of range %d is from before a change that this node has applied", desc.ID)
 	}
 	// Any other is an ancestor whose log lacks the split. Its leader will soon bring it there,
 	// which is cheaper. Without one it must not keep this range from a majority.
 	for _, e := range overlapping {
-		if _, led := e.Replica.LeaderElsewhere(); e.Desc.ID != desc.ID && led && !in.Urgent {
+		if _, led := e.Replica.LeaderElsewhere(); e.Desc.ID != desc.ID && led && !in.Urgent && !desc.Absorbs(e.Desc) {
 			return fmt.Errorf("range %d overlaps the replica of range %d, which is catching up", desc.ID, e.Desc.ID)
 		}
 	}
+	// The same goes for one that is about to merge the keys, but a sealed range needs no majority.
+	for _, c := range s.claimants(desc) {
+		if _, led := c.LeaderElsewhere(); desc.Generation <= c.sealed.Generation || led && !in.Urgent {
+			return fmt.Errorf("the replica of range %d has yet to merge some of range %d's keys", c.State.Desc.ID, desc.ID)
+		}
+	}
 	return nil
+}
+
+func (s *Service) hasNewerRemnant(desc *ranges.Descriptor) bool {
+	return slices.ContainsFunc(s.Leftovers.Remnants, func(m state.Remnant) bool {
+		return RemnantOverlaps(&m, desc) && m.State.Desc.Generation > desc.Generation && m.State.Desc.RecoveryEpoch() >= desc.RecoveryEpoch()
+	})
 }
 
 func (in *Incoming) stage() {
@@ -287,6 +296,11 @@ func (in *Incoming) makeRoom() {
 		s.Leftovers.logs[in.key()] = 0
 	}
 	s.release(desc, in.Births)
+	for _, c := range s.claimants(desc) {
+		if !c.Closed {
+			s.standAside(c.Replica)
+		}
+	}
 	for _, e := range s.replicas.Overlapping(desc) {
 		if e.Replica.Leadership() != nil {
 			e.Replica.Resign() // Its node stays healthy, so its followers would go on waiting for it.

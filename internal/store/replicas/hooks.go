@@ -14,6 +14,12 @@ import (
 type Lifecycle interface {
 	// ApplySplit follows the entry that has split right off r.
 	ApplySplit(r *Replica, right *replica.State)
+	// PutsOff reports whether r must ignore m, because that has a merge which r could not apply. It may close r.
+	PutsOff(r *Replica, m *consensus.Message) bool
+	// ClearWay precedes the merge that will give r the descriptor merged. It reports false if it has closed r instead.
+	ClearWay(r *Replica, merged *ranges.Descriptor, c *replica.Command) bool
+	// ApplyMerge follows it.
+	ApplyMerge(r *Replica, c *replica.Command)
 	// ApplyRemoval follows the entry that has made desc, in which r has no place.
 	ApplyRemoval(r *Replica, desc *ranges.Descriptor)
 	// TellRemoved gives a replica that has left r's range the proof of that.
@@ -40,6 +46,9 @@ type Cuts interface {
 	HoldsWrite(e *serve.Evaluated) bool
 	// HoldsAcquisition reports whether r must not acquire its lease yet. It is poked when it may.
 	HoldsAcquisition(r *Replica) bool
+	// HoldsSeal and HoldsMerge report whether none may be proposed just now.
+	HoldsSeal() bool
+	HoldsMerge() bool
 	// PinAtMark follows each entry that raises r's epoch from that of before, ahead of the entry's own work.
 	PinAtMark(r *Replica, before replica.State)
 }

@@ -52,11 +52,18 @@ func (r *Replica) publishProgress(applied *replica.Command) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if applied != nil && st.LastWrite != p.LastWrite && r.feedsNeed(applied) {
-		r.set.Loop.History.Append(&changelog.Record{
-			Span: st.Desc.Span, Generation: st.Desc.Generation, Epoch: st.Desc.RecoveryEpoch(),
-			Previous: p.LastWrite, Time: st.LastWrite, Closed: st.Closed, Revision: st.Revision,
-			ChangesLoss: applied.Loss != nil, Effects: state.Effects(applied.Data).WithoutRequestID(),
-		})
+		record := changelog.Record{
+			Span: p.Desc.Span, Generation: st.Desc.Generation, Epoch: st.Desc.RecoveryEpoch(),
+			Previous: p.LastWrite, Time: st.LastWrite, Closed: st.Closed, Revision: st.Revision, ChangesLoss: applied.Loss != nil,
+		}
+		if right := applied.Sealed; right != nil {
+			// Each side gets an empty write, which follows its own last one. The next write follows both.
+			r.set.Loop.History.Append(&record)
+			record.Span, record.Previous = right.Desc.Span, right.LastWrite
+		} else {
+			record.Effects = state.Effects(applied.Data).WithoutRequestID()
+		}
+		r.set.Loop.History.Append(&record)
 	}
 	p.Desc, p.Time, p.LastWrite, p.Closed = st.Desc, st.Time, st.LastWrite, st.Closed
 }

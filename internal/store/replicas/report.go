@@ -23,7 +23,7 @@ func (s *Set) Survey(done func([]stats.Report)) {
 	all := s.Published()
 	s.reportOn(all, len(all), func(e Entry) bool {
 		stance := s.rows.Stance(e.row)
-		return stance != rows.Following && stance != rows.Queued
+		return stance != rows.Following && stance != rows.Queued || e.Desc.Sealed
 	}, done)
 }
 

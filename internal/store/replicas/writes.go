@@ -63,7 +63,7 @@ func (r *Leadership) openPipeline() {
 	s := r.set
 	changesData := func(p Proposal) bool { return p.write != nil }
 	switch {
-	case r.Shared.Pipeline.Load() != nil || !r.Holding() && !r.Acquiring() || r.kept != nil || r.opening:
+	case r.Shared.Pipeline.Load() != nil || !r.Holding() && !r.Acquiring() || r.kept != nil || r.opening || r.State.Desc.Sealed:
 	case slices.ContainsFunc(r.proposals, changesData):
 		// They were proposed under an earlier lease, and will have applied once this one has.
 	case !s.applier.Reached(r.Cursor.Ticket):

@@ -33,7 +33,13 @@ func (g *Gaps) See(id ranges.ID, at time.Duration) {
 	g.seen[id] = max(at, last)
 }
 
-// Ranges counts the ranges ever seen.
+// End records that a range's keys have been served by another, which has merged it.
+func (g *Gaps) End(id ranges.ID, at time.Duration) {
+	g.See(id, at)
+	delete(g.seen, id)
+}
+
+// Ranges counts the ranges that have been seen, and have not ended.
 func (g *Gaps) Ranges() int { return len(g.seen) }
 
 // Restart forgets all gaps, and the part before now of those still open.

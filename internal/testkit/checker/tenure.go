@@ -63,14 +63,14 @@ type leaseID struct {
 // groups. The zero value is empty. It is not safe for concurrent use.
 type Tenures struct {
 	leases map[leaseID]*Tenure
-	// groups has the ranges that served each group, of which a split makes a second.
-	groups map[Group]map[ranges.ID]Stretch
+	// groups has the leases that served each group. Their sequences rise through splits and merges.
+	groups map[Group]map[leaseID]Stretch
 }
 
 // See records a sighting.
 func (ts *Tenures) See(s Sighting) {
 	if ts.leases == nil {
-		ts.leases, ts.groups = map[leaseID]*Tenure{}, map[Group]map[ranges.ID]Stretch{}
+		ts.leases, ts.groups = map[leaseID]*Tenure{}, map[Group]map[leaseID]Stretch{}
 	}
 	t := ts.leases[leaseID{s.Range, s.Sequence}]
 	if t == nil {
@@ -84,13 +84,13 @@ func (ts *Tenures) See(s Sighting) {
 		return
 	}
 	if ts.groups[s.Group] == nil {
-		ts.groups[s.Group] = map[ranges.ID]Stretch{}
+		ts.groups[s.Group] = map[leaseID]Stretch{}
 	}
-	stretch, ok := ts.groups[s.Group][s.Range]
+	stretch, ok := ts.groups[s.Group][leaseID{s.Range, s.Sequence}]
 	if !ok {
 		stretch = s.stretch()
 	}
-	ts.groups[s.Group][s.Range] = stretch.widen(s)
+	ts.groups[s.Group][leaseID{s.Range, s.Sequence}] = stretch.widen(s)
 }
 
 // All returns the tenures by range and sequence.
@@ -125,11 +125,14 @@ func (ts *Tenures) Check() (changes int, problems []error) {
 		}
 	}
 	for _, g := range slices.Sorted(maps.Keys(ts.groups)) {
-		ids := slices.Sorted(maps.Keys(ts.groups[g]))
+		ids := slices.SortedFunc(maps.Keys(ts.groups[g]), func(a, b leaseID) int {
+			return cmp.Or(cmp.Compare(a.sequence, b.sequence), cmp.Compare(a.rangeID, b.rangeID))
+		})
 		for i, a := range ids {
 			for _, b := range ids[:i] {
-				if x, y := ts.groups[g][a], ts.groups[g][b]; x.Until > y.From && y.Until > x.From {
-					problems = append(problems, fmt.Errorf("group %s: ranges %d and %d both served it at %v", g, b, a, max(x.From, y.From)))
+				x, y := ts.groups[g][a], ts.groups[g][b]
+				if a.rangeID != b.rangeID && y.Until > x.From && (x.Until > y.From || a.sequence > b.sequence) {
+					problems = append(problems, fmt.Errorf("group %s: ranges %d and %d both served it at %v", g, b.rangeID, a.rangeID, max(x.From, y.From)))
 				}
 			}
 		}

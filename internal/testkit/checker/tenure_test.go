@@ -14,6 +14,9 @@ func TestTenures(t *testing.T) {
 	answered := func(id ranges.ID, node ranges.NodeID, sent, returned time.Duration) Sighting {
 		return Sighting{Range: id, Sequence: 1, Node: node, Group: "g", Sent: sent, Returned: returned}
 	}
+	under := func(id ranges.ID, sequence uint64, sent, returned time.Duration) Sighting {
+		return Sighting{Range: id, Sequence: sequence, Node: 1, Group: "g", Sent: sent, Returned: returned}
+	}
 	for _, c := range []struct {
 		name      string
 		sightings []Sighting
@@ -29,6 +32,9 @@ func TestTenures(t *testing.T) {
 		{"a response after a successor's poll", []Sighting{polled(2, 2, 1, 2), answered(1, 1, 3, 4)}, 1},
 		{"a split", []Sighting{answered(1, 1, 1, 2), answered(2, 2, 3, 4), answered(2, 2, 5, 6)}, 0},
 		{"a parent serves keys that it split off", []Sighting{answered(1, 1, 1, 2), answered(2, 2, 3, 4), answered(1, 1, 5, 6)}, 1},
+		{"it merges them again", []Sighting{under(1, 1, 1, 2), under(2, 2, 3, 4), under(1, 4, 5, 6)}, 0},
+		{"it serves them again, and has not merged them", []Sighting{under(1, 1, 1, 2), under(2, 2, 3, 4), under(1, 2, 5, 6), under(2, 2, 7, 8)}, 1},
+		{"a range serves after it has been merged", []Sighting{under(1, 4, 1, 2), under(2, 2, 3, 4)}, 1},
 	} {
 		var ts Tenures
 		for _, s := range c.sightings {

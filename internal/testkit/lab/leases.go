@@ -23,6 +23,7 @@ type Lease struct {
 	System    bool      `json:"system"`
 	Preferred bool      `json:"preferred"`
 	Start     string    `json:"start"`
+	End       string    `json:"end"`
 }
 
 // Counts is a node's /v1/leases?summary=1, or a sum of them.

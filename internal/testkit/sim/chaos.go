@@ -31,7 +31,7 @@ type chaos struct {
 // uses only some kinds of fault, so that rare ones get to meet.
 func (w *world) rage(length time.Duration) {
 	c := &chaos{world: w, wild: pick(w, w.machines...)}
-	kinds := []func() *fault{c.crash, c.crash, c.hold, c.freeze, c.partition, c.partition, c.noise, c.badDisk, c.badClock, c.giveWay, c.loseDisk, c.rollBackUnseen, c.damageRange, c.besideSplit}
+	kinds := []func() *fault{c.crash, c.crash, c.hold, c.freeze, c.partition, c.partition, c.noise, c.badDisk, c.badClock, c.giveWay, c.loseDisk, c.rollBackUnseen, c.damageRange, c.besideSplit, c.besideMerge}
 	w.random.Shuffle(len(kinds), func(i, j int) { kinds[i], kinds[j] = kinds[j], kinds[i] })
 	kinds = kinds[:2+w.random.IntN(len(kinds)-1)]
 
@@ -41,7 +41,7 @@ func (w *world) rage(length time.Duration) {
 			w.after(w.between(longest/8, longest), func() { w.lift(f) })
 		}
 	})
-	for _, change := range []change{splitRange, moveLease, moveReplica} {
+	for _, change := range []change{splitRange, moveLease, moveReplica, mergeRange} {
 		c.repeat(pick(w, 100*time.Millisecond, 500*time.Millisecond, 2*time.Second), func() { w.operator.meddle(change) })
 	}
 	if w.layout.version == version.Oldest && w.chance(0.5) {

@@ -24,6 +24,8 @@ type operator struct {
 	parents   map[ranges.ID]ranges.ID
 	// refused lists the right halves of splits that were said not to have happened.
 	refused []ranges.ID
+	// merged lists the ranges that are known to have been merged away.
+	merged []ranges.ID
 	// idle means that it leaves membership and stale replicas alone.
 	idle bool
 }
@@ -41,17 +43,18 @@ func (o *operator) learn(desc *ranges.Descriptor) {
 	case *known == nil || (*known).Generation < desc.Generation:
 		*known = desc
 		o.note(desc.ID, "is %s %v", describe(desc), desc.Span)
+		o.noteMerged(desc)
 	}
 }
 
 func (o *operator) all() []*ranges.Descriptor {
-	return slices.DeleteFunc(slices.Clone(o.directory), func(desc *ranges.Descriptor) bool { return desc == nil })
+	return slices.DeleteFunc(slices.Clone(o.directory), func(desc *ranges.Descriptor) bool { return desc == nil || o.absorbed(desc.ID) })
 }
 
 // rangeOf returns the newest range known to have had g, or else its left neighbour.
 func (o *operator) rangeOf(g group) (found *ranges.Descriptor) {
 	for _, desc := range o.directory {
-		if desc != nil && desc.Space == g.space() && groupsOf(desc).first() <= g && (found == nil || groupsOf(desc).first() > groupsOf(found).first()) {
+		if desc != nil && desc.Space == g.space() && groupsOf(desc).first() <= g && (found == nil || groupsOf(desc).first() > groupsOf(found).first()) && !o.absorbed(desc.ID) {
 			found = desc
 		}
 	}
@@ -70,6 +73,7 @@ func (o *operator) tend() {
 				o.reconfigure(p, h.Desc, step)
 			}
 		}
+		o.finishMerges(p)
 		// The real directory takes a while, and must not be the only way.
 		if o.chance(0.1) {
 			o.sweep(p)
@@ -154,6 +158,7 @@ const (
 	splitRange change = iota
 	moveLease
 	moveReplica
+	mergeRange
 )
 
 // meddle starts a change to some range, at whichever process last served it.
@@ -168,6 +173,8 @@ func (o *operator) meddleWith(g group, c change) {
 	switch {
 	case c == splitRange && g != groupsOf(desc).first():
 		o.split(p, desc.ID, g, ignore)
+	case c == mergeRange && mayMerge(desc):
+		o.merge(p, desc, ignore)
 	case c == moveLease:
 		o.transfer(p, desc.ID, member.Node, ignore)
 	case c == moveReplica && len(desc.Replicas) == replicasPerRange:

@@ -13,7 +13,7 @@ import (
 func (o *operator) sweep(p *process) {
 	removed := func(r stats.Report) bool {
 		self, _ := r.Desc.On(p.node)
-		return o.directory[r.Desc.ID-1].Removed(self.ID)
+		return o.directory[r.Desc.ID-1].Removed(self.ID) || o.absorbed(r.Desc.ID)
 	}
 	if slices.ContainsFunc(p.reports, removed) || p.store.Monitor.Status().Leftovers > 0 {
 		proofs := o.all()
@@ -24,22 +24,22 @@ func (o *operator) sweep(p *process) {
 // ownerWatch checks that every stored key has one owner, and that a node deletes keys and
 // logs only for a range that has removed it.
 type ownerWatch struct {
-	// owners has, for each node by ID less one, the replica that last had each group's keys.
-	owners [][allGroups]ranges.ReplicaID
+	// owners has, for each node by ID less one, the range as it was when it last had each group's keys there.
+	owners [][allGroups]*ranges.Descriptor
 	// deleted lists the keys that have gone. The removals may not have been reported yet.
 	deleted []deletion
 }
 
 type deletion struct {
-	node    ranges.NodeID
-	group   group
-	replica ranges.ReplicaID
+	node  ranges.NodeID
+	group group
+	from  *ranges.Descriptor
 }
 
 // check looks at p's engine, which is always between two commits.
 func (c *ownerWatch) check(p *process, states []ownedSpan) {
 	for len(c.owners) < int(p.node) {
-		c.owners = append(c.owners, [allGroups]ranges.ReplicaID{})
+		c.owners = append(c.owners, [allGroups]*ranges.Descriptor{})
 	}
 	for g := range everyGroup.all() {
 		owner, last := ownerOf(p, g, states), &c.owners[p.node-1][g]
@@ -47,12 +47,11 @@ func (c *ownerWatch) check(p *process, states []ownedSpan) {
 		case stored && owner == nil:
 			violated(p.operator.rangeOf(g).ID, "%v stores %v, which nothing there owns", p, g)
 		case stored:
-			self, _ := owner.desc.On(p.node)
-			*last = self.ID
+			*last = owner.desc
 		case owner != nil && !owner.remnant:
 			violated(owner.desc.ID, "%v has a replica of range %d without %v", p, owner.desc.ID, g)
-		case *last != 0 && !p.disk.old:
-			c.deleted, *last = append(c.deleted, deletion{p.node, g, *last}), 0
+		case *last != nil && !p.disk.old:
+			c.deleted, *last = append(c.deleted, deletion{p.node, g, *last}), nil
 		}
 	}
 }
@@ -109,8 +108,9 @@ func (p *process) stores(g group) bool {
 // judge needs the directory to be current.
 func (c *ownerWatch) judge(w *world) {
 	for _, d := range c.deleted {
-		if desc := w.operator.rangeOf(d.group); !desc.Removed(d.replica) {
-			violated(desc.ID, "n%d deleted %v, and its replica %d is still in %s", d.node, d.group, d.replica, describe(desc))
+		self, _ := d.from.On(d.node)
+		if desc := w.operator.rangeOf(d.group); !desc.Removed(self.ID) && ranges.Related(desc, d.from) && !c.mergedSince(w, d) {
+			violated(desc.ID, "n%d deleted %v, and its replica %d is still in %s", d.node, d.group, self.ID, describe(desc))
 		}
 	}
 	for _, p := range w.running() {
@@ -122,6 +122,11 @@ func (c *ownerWatch) judge(w *world) {
 			}
 		}
 	}
+}
+
+// mergedSince reports whether the keys have gone to another range and come back, under which they had other replicas.
+func (c *ownerWatch) mergedSince(w *world, d deletion) bool {
+	return w.operator.rangeOf(d.group).Merged > d.from.Generation && d.group != groupsOf(d.from).first()
 }
 
 // untidy finds a node with a damaged replica, or with keys or a log that no replica owns.

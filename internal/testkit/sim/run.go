@@ -28,7 +28,7 @@ type Tally struct {
 	Transactions, Aborts, Adoptions         uint64
 	FeedChanges, FeedsJudged, FeedGaps      uint64
 	Transfers, Captures, Voids, Expiries    uint64
-	Acquisitions, Moves, Splits             uint64
+	Acquisitions, Moves, Splits, Merges     uint64
 	MembershipSteps, Snapshots, Checkpoints uint64
 
 	// LongestRecovery is the longest that a user range and a system range lacked a
@@ -63,6 +63,7 @@ func (t *Tally) Add(other Tally) {
 	t.FeedGaps += other.FeedGaps
 	t.Moves += other.Moves
 	t.Splits += other.Splits
+	t.Merges += other.Merges
 	t.MembershipSteps += other.MembershipSteps
 	t.Snapshots += other.Snapshots
 	t.Checkpoints += other.Checkpoints

@@ -45,7 +45,7 @@ func TestSeeds(t *testing.T) {
 	}
 	_ = runs.Wait() // Failures go to t.
 	t.Logf("%d of %d seeds failed: %+v", failed, *seedCount, total)
-	if *seedCount >= 20 && min(total.Operations, total.UnknownOutcomes, total.Moves, total.Splits, total.MembershipSteps, total.Snapshots, total.Transactions, total.Adoptions, total.FeedChanges, total.FeedsJudged) == 0 ||
+	if *seedCount >= 20 && min(total.Operations, total.UnknownOutcomes, total.Moves, total.Splits, total.Merges, total.MembershipSteps, total.Snapshots, total.Transactions, total.Adoptions, total.FeedChanges, total.FeedsJudged) == 0 ||
 		*seedCount >= 200 && min(total.OldDisks, total.Confirmations, total.Transfers, total.Captures, total.Voids, total.Expiries) == 0 {
 		t.Error("the seeds no longer exercise all that they should")
 	}

@@ -71,6 +71,13 @@ func (w *world) awayFromHome() *violation {
 // unrepaired finds a range without five voters that have caught up, or a replica
 // that should have gone.
 func (w *world) unrepaired() *violation {
+	for _, p := range w.running() {
+		for _, r := range p.reports {
+			if r.Desc.Sealed || w.operator.absorbed(r.Desc.ID) {
+				return complaint(r.Desc.ID, "%v still has a replica of %s, which is sealed", p, describe(r.Desc))
+			}
+		}
+	}
 	for _, desc := range w.operator.all() {
 		holder := w.leases.holder(groupsOf(desc).first())
 		if holder == nil || holder.report(desc.ID) == nil || len(holder.report(desc.ID).Followers) != replicasPerRange-1 {

@@ -16,11 +16,12 @@ type Kind string
 // The operations. They run through the admin API around a round's faults.
 const (
 	split    Kind = "split"
+	merge    Kind = "merge"
 	transfer Kind = "transfer"
 	move     Kind = "move"
 )
 
-var operations = []Kind{split, transfer, move}
+var operations = []Kind{split, transfer, move, merge}
 
 // mostClocksWrong is the one kind of fault that moves the cluster's own time.
 const mostClocksWrong Kind = "wrong-clocks"

@@ -23,8 +23,8 @@ const (
 	repairTimeout = 3 * time.Minute
 )
 
-// operate runs the round's operations on its groups' ranges until ctx ends. Splits
-// and moves are few, since they last, and are timed to meet the first fault.
+// operate runs the round's operations on its groups' ranges until ctx ends. Splits,
+// merges and moves are few, since they last, and are timed to meet the first fault.
 func (r *round) operate(ctx context.Context) (wait func()) {
 	var all sync.WaitGroup
 	for _, kind := range r.operations {
@@ -32,6 +32,8 @@ func (r *round) operate(ctx context.Context) (wait func()) {
 		switch kind {
 		case split:
 			first, every, times, do = lead-300*time.Millisecond, 200*time.Millisecond, 8, r.split
+		case merge:
+			first, every, times, do = lead-400*time.Millisecond, 350*time.Millisecond, 6, r.merge
 		case move:
 			first, every, times, do = lead/2, 500*time.Millisecond, 2, r.move
 		}
@@ -90,8 +92,21 @@ func (r *run) split(ctx context.Context, dice *rand.Rand, g *group) (string, err
 	case resp.Existed:
 		return "", errors.New("split already")
 	}
-	r.watch.born(ranges.ID(resp.RangeId))
+	r.watch.born(ranges.ID(resp.RangeId), g.name)
 	return fmt.Sprint("made range ", resp.RangeId), nil
+}
+
+// merge joins the group's range to the one before it.
+func (r *run) merge(ctx context.Context, dice *rand.Rand, g *group) (string, error) {
+	located, err := locate(ctx, r.anyConn(dice), g.name)
+	if err != nil {
+		return "", err
+	}
+	resp, err := r.anyAdmin(dice).Merge(ctx, &api.MergeRequest{Key: located.Start})
+	if err == nil && resp.MergedId == 0 {
+		return "", errors.New("merged already")
+	}
+	return fmt.Sprintf("range %d into range %d", resp.GetMergedId(), resp.GetRangeId()), err
 }
 
 func (r *run) transfer(ctx context.Context, dice *rand.Rand, g *group) (string, error) {

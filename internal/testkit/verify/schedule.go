@@ -114,7 +114,12 @@ func (s *schedule) next(systemHolder lab.NodeID) plan {
 	p.timed = cost <= spare
 
 	for _, op := range s.menu.operations {
-		if r.IntN(2) == 0 || len(p.strikes) == 0 {
+		if op == merge && slices.Contains(s.menu.operations, split) {
+			// Merges are hardest beside splits, which also keep ranges from running out.
+			if slices.Contains(p.operations, split) {
+				p.operations = append(p.operations, op)
+			}
+		} else if r.IntN(2) == 0 || len(p.strikes) == 0 {
 			p.operations = append(p.operations, op)
 		}
 	}

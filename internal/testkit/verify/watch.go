@@ -37,6 +37,8 @@ type watch struct {
 	overlooked lab.NodeID
 	// held is each node's latest count of leases, or -1 if it did not answer.
 	held []int
+	// latest has each user range's last lease, until that range has been merged away.
+	latest map[ranges.ID]lab.Lease
 }
 
 // run polls every node, whatever has been done to it, until ctx ends.
@@ -81,7 +83,21 @@ func (w *watch) poll(ctx context.Context, n lab.Node) {
 		case l.System:
 			w.system.See(l.Range, returned)
 		default:
-			w.user.See(l.Range, returned)
+			w.seeUser(l, returned)
+		}
+	}
+}
+
+// seeUser also ends the ranges whose first keys l serves. A key's lease sequence never falls, so those have been merged.
+func (w *watch) seeUser(l lab.Lease, at time.Duration) {
+	if w.user.See(l.Range, at); w.latest == nil {
+		w.latest = map[ranges.ID]lab.Lease{}
+	}
+	w.latest[l.Range] = l
+	for id, other := range w.latest {
+		if id != l.Range && other.Sequence < l.Sequence && other.Start >= l.Start && (l.End == "" || other.Start < l.End) {
+			w.user.End(id, at)
+			delete(w.latest, id)
 		}
 	}
 }
@@ -95,10 +111,12 @@ func (w *watch) served(s checker.Sighting) {
 }
 
 // born starts the clock for a range that a split has made.
-func (w *watch) born(id ranges.ID) {
+func (w *watch) born(id ranges.ID, start string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.user.See(id, w.log.now())
+	if _, seen := w.latest[id]; !seen {
+		w.seeUser(lab.Lease{Range: id, Start: start}, w.log.now())
+	}
 }
 
 // disbelieve adds to the disbelieved nodes.

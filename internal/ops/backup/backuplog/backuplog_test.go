@@ -181,6 +181,21 @@ func TestAReadOfSomeKeysNeedsOnlyTheirBlocks(t *testing.T) {
 	}
 }
 
+func TestADeletedSpanIsReadByWhoeverHasAnyOfItsKeys(t *testing.T) {
+	key := func(n int) string { return fmt.Sprintf("%03d%s", n, strings.Repeat("k", 4000)) }
+	records := []Record{{DeletedSpan, []byte("001"), 1, []byte("400")}}
+	for n := range 500 {
+		records = append(records, Record{Write, []byte(key(n)), 1, nil})
+	}
+	segment, err := Encode(Header{Place: place}, records)
+	check(t, err)
+	for first, want := range map[int][]string{399: {"001", key(399)}, 400: {key(400)}} {
+		if got, err := readBack(t, t.TempDir(), segment, keys.Prefix(fmt.Append(nil, first))); err != nil || !slices.Equal(got, want) {
+			t.Errorf("from key %d it read %d keys: %v", first, len(got), err)
+		}
+	}
+}
+
 func TestNoDamageToASegmentGoesUnnoticed(t *testing.T) {
 	records := []Record{{Write, []byte("a"), 1, []byte("\x01\x01\x00value")}, {DeletedSpan, []byte("b"), 2, []byte("c")}}
 	whole, err := Encode(Header{Place: place}, records)

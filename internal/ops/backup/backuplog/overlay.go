@@ -92,7 +92,7 @@ type Adder struct {
 // NewAdder returns an Adder, which needs no closing.
 func (o *Overlay) NewAdder() *Adder { return &Adder{overlay: o, batch: o.db.NewBatch()} }
 
-// Add takes a record that is later than the numbered copy, and whose key is in that copy's range.
+// Add takes a record that is later than the numbered copy, and that overlaps that copy's range.
 func (a *Adder) Add(number int, r Record) error {
 	a.key = appendPrefix(a.key[:0], number, r.Kind)
 	a.value = append(binary.BigEndian.AppendUint64(a.value[:0], uint64(r.Time)), r.Data...)

@@ -12,6 +12,7 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
+	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/wire"
 	"tallybrook.example/leasekeeper/internal/rules/txn"
 )
@@ -57,6 +58,11 @@ func AppendRecords(records []Record, c *api.Change) []Record {
 		records = append(records, Record{Part, part.Group, at, slices.Concat(part.Id, part.Record)})
 	}
 	return records
+}
+
+// Overlaps reports whether the record is about any key in span.
+func (r Record) Overlaps(span keys.Span) bool {
+	return span.Contains(r.Key) || r.Kind == DeletedSpan && span.Overlaps(keys.Span{Start: r.Key, End: r.Data})
 }
 
 func (r Record) appendTo(buf []byte) []byte {

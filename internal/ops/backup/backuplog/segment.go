@@ -89,6 +89,26 @@ type Block struct {
 	LastKey  []byte `json:"last"`
 	Bytes    int64  `json:"bytes"`
 	Checksum uint32 `json:"checksum"`
+	// Reach covers its deleted spans, if any of them goes past LastKey.
+	Reach *keys.Span `json:"reach,omitempty"`
+}
+
+func (b Block) overlaps(span keys.Span) bool {
+	return span.Overlaps(keys.Span{Start: b.FirstKey, End: keys.Next(b.LastKey)}) || b.Reach != nil && span.Overlaps(*b.Reach)
+}
+
+// reachOf takes records that are in order.
+func reachOf(records []Record) (reach *keys.Span) {
+	beyond := keys.Span{Start: keys.Next(records[len(records)-1].Key)}
+	for _, r := range records {
+		if r.Overlaps(beyond) {
+			reach, beyond.Start = &keys.Span{Start: records[0].Key, End: r.Data}, r.Data
+			if len(r.Data) == 0 {
+				break
+			}
+		}
+	}
+	return reach
 }
 
 // Encode returns a segment. It sorts records, and fills in the header's blocks.
@@ -102,7 +122,7 @@ func Encode(h Header, records []Record) ([]byte, error) {
 		}
 		start := len(body)
 		body = encoder().EncodeAll(plain, body)
-		h.Blocks = append(h.Blocks, Block{records[first].Key, r.Key, int64(len(body) - start), crc32.Checksum(body[start:], castagnoli)})
+		h.Blocks = append(h.Blocks, Block{records[first].Key, r.Key, int64(len(body) - start), crc32.Checksum(body[start:], castagnoli), reachOf(records[first : i+1])})
 		plain, first = plain[:0], i+1
 	}
 	header, err := json.Marshal(h)
@@ -159,17 +179,17 @@ func decodeHeader(readFirst func(length int64) ([]byte, error)) (*Header, error)
 	return h, nil
 }
 
-// Read shows visit the segment's records whose keys are in span. Each lasts until visit returns.
+// Read shows visit the segment's records that overlap span. Each lasts until visit returns.
 func (h *Header) Read(ctx context.Context, folder objects.Store, span keys.Span, visit func(Record) error) error {
-	var wanted []Block
-	offset, length := h.blocksAt, int64(0)
-	for _, b := range h.Blocks {
-		switch {
-		case span.Overlaps(keys.Span{Start: b.FirstKey, End: keys.Next(b.LastKey)}):
-			wanted, length = append(wanted, b), length+b.Bytes
-		case wanted == nil:
-			offset += b.Bytes
-		}
+	wanted, offset, length := h.Blocks, h.blocksAt, int64(0)
+	for ; len(wanted) > 0 && !wanted[0].overlaps(span); wanted = wanted[1:] {
+		offset += wanted[0].Bytes
+	}
+	for len(wanted) > 0 && !wanted[len(wanted)-1].overlaps(span) {
+		wanted = wanted[:len(wanted)-1]
+	}
+	for _, b := range wanted {
+		length += b.Bytes
 	}
 	r, err := folder.Open(ctx, Name(h.Number), offset, length)
 	if err != nil {
@@ -177,7 +197,7 @@ func (h *Header) Read(ctx context.Context, folder objects.Store, span keys.Span,
 	}
 	defer r.Close()
 	return inFile(folder.Path(Name(h.Number)), readBlocks(r, wanted, func(r Record) error {
-		if !span.Contains(r.Key) {
+		if !r.Overlaps(span) {
 			return nil
 		}
 		return visit(r)
