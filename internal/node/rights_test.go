@@ -214,7 +214,7 @@ func tableOfCalls() map[string][]attempt {
 		}
 	}
 	add(v1+"Admin", "Status Ranges Explain Remaining SafeToStop ListPlacement PlacementProgress", attempt{operators, empty})
-	add(v1+"Admin", "Init Split Transfer MarkNode Confirm SetPlacement", attempt{operators, garbled})
+	add(v1+"Admin", "Init Split Merge Transfer MarkNode Confirm SetPlacement", attempt{operators, garbled})
 	add(v1+"Upgrade", "Status Finalize", attempt{operators, empty})
 	add(v1+"Backup", "Describe Identify Hold Resume ListPins ListUnmarked Release Export Checksum Load LastLoaded ChangeLoss FinishShard FinishRestore NoteBackup ForgetBackup", attempt{operators, garbled})
 	add(v1+"Recovery", "ListCopies Enlist Bar ReadCopy MendCopy Rebuild Choose Settle", attempt{operators, garbled})

@@ -59,9 +59,9 @@ type driver struct {
 	// hotSince is zero unless the node has been overheated at every survey since.
 	hotSince clock.Mono
 	// stirred brings the next survey forward.
-	stirred      bool
-	acquisitions uint64
-	warnings     rate.Sometimes
+	stirred             bool
+	acquisitions, seals uint64
+	warnings            rate.Sometimes
 }
 
 type ended struct {
@@ -110,7 +110,9 @@ func newDriver(cfg Config) *driver {
 func (d *driver) glance() {
 	status, view, now := d.cfg.Store.Status(), d.cfg.View(), d.cfg.Clock.Now().Mono
 	acquired := status.Acquisitions != d.acquisitions
-	d.acquisitions, d.stirred = status.Acquisitions, d.stirred || acquired || view != d.view
+	// Whoever has sealed a range may have given up before its merge.
+	d.stirred = d.stirred || acquired || view != d.view || status.Seals != d.seals
+	d.acquisitions, d.seals = status.Acquisitions, status.Seals
 	requests, trouble := status.Reads+status.Writes, troubled(view, status.Peers)
 	gaps := status.Gaps[api.Space_SPACE_USER]
 	switch age := now.Sub(d.surveyedAt); {

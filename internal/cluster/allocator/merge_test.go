@@ -85,3 +85,32 @@ func TestWhichRangesMergeAndWhen(t *testing.T) {
 		})
 	}
 }
+
+// sealingStore has sealed a range once its time has come.
+type sealingStore struct {
+	editedStore
+	at time.Time
+}
+
+func (s sealingStore) Status() stats.Status {
+	status := s.editedStore.Status()
+	if !time.Now().Before(s.at) {
+		status.Seals = 1
+	}
+	return status
+}
+
+func TestAnIdleNodeSoonFinishesAMergeThatWasGivenUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f, at := newFake(newWorld(9)), time.Now().Add(2*idleSurveys+5*time.Second)
+		id, cfg := f.acquire("1 4 2 5 3"), f.config()
+		seal := func(r *stats.Report) { r.Desc.Sealed, r.Leader = !time.Now().Before(at), 1 }
+		cfg.Merger, cfg.Store = fakeMerger{fake: f}, sealingStore{editedStore{fakeStore{f}, seal}, at}
+		f.run(t, cfg)
+		time.Sleep(time.Until(at) + busySurveys)
+		defer f.lock()()
+		if f.descs[id] != nil {
+			t.Error("the range is still sealed")
+		}
+	})
+}

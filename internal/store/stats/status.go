@@ -104,7 +104,7 @@ type Counters struct {
 	Acquisitions, Moves, BalancingMoves, FailedMoves   uint64
 	Campaigns, StepDowns                               uint64
 	Reads, Writes, Overloads, Delays                   uint64
-	Splits, Merges, Checkpoints                        uint64
+	Splits, Seals, Merges, Checkpoints                 uint64
 	SnapshotsSent, FailedSnapshots, SnapshotsInstalled uint64
 	Frames, FrameBytes, BadFrames                      uint64
 	// Reviews counts the decisions that the keeper has made for one replica by itself.
