@@ -68,23 +68,27 @@ func (s *State) Apply(at Position, c *Command) (out Outcome) {
 	} else if out.Prolonged && s.Lease.Expires == c.Period.Expires {
 		s.Redated = 0
 	}
-	if c.Kind == Release && !c.Early {
-		s.Lease = s.Lease.Release(c.Target)
+	// A sealed range's keys may be taking writes elsewhere, so it closes no time, and gives no backup a mark.
+	live := !s.Desc.Sealed
+	if live {
+		s.Mark, s.Epoch = max(s.Mark, c.Mark), max(s.Epoch, c.Epoch)
 	}
-	if s.Desc.Sealed {
-		return out // Its keys may be taking writes elsewhere, so it closes no time, and gives no backup a mark.
-	}
-	s.Mark, s.Epoch = max(s.Mark, c.Mark), max(s.Epoch, c.Epoch)
 	if (c.Kind == Write || c.Kind == Split || c.Kind == Seal || c.Kind == Merge) && c.Over != s.Head || s.backdates(c) {
 		out.Refused = ErrOutOfOrder
 		return out
 	}
-	s.Time, s.Closed = max(s.Time, c.Time), max(s.Closed, c.Closed)
-	if c.Kind == Acquire && s.Parts == 0 {
+	if live {
+		s.Time, s.Closed = max(s.Time, c.Time), max(s.Closed, c.Closed)
+	}
+	if live && c.Kind == Acquire && s.Parts == 0 {
 		s.Closed = s.Time // The last holder has stopped, and this one serves nothing until it has stored every write.
 	}
 
 	switch c.Kind {
+	case Release:
+		if !c.Early {
+			s.Lease = s.Lease.Release(c.Target)
+		}
 	case Split:
 		out.Right, out.Refused = s.split(c)
 	case Seal:
