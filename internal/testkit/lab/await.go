@@ -30,14 +30,14 @@ func (n Node) AwaitReady(ctx context.Context) error {
 // Await returns the first Census in which at least want's numbers of ranges have
 // a lease, and have it at home.
 func (l *Lab) Await(ctx context.Context, want Counts) (Census, error) {
-	return l.await(ctx, want, func(string) {})
+	return l.await(ctx, func() Counts { return want }, func(string) {})
 }
 
-func (l *Lab) await(ctx context.Context, want Counts, progress func(string)) (census Census, err error) {
+func (l *Lab) await(ctx context.Context, wanted func() Counts, progress func(string)) (census Census, err error) {
 	var waitingFor string
 	err = poll(ctx, leasePollEvery, func() (string, error) {
 		byNode, err := l.Counts(ctx)
-		got := Total(byNode)
+		got, want := Total(byNode), wanted()
 		if err == nil && got.covers(want) {
 			census, err = l.Census(ctx)
 			if got = census.Counts(); got.covers(want) {
@@ -61,8 +61,15 @@ func (c Counts) covers(want Counts) bool {
 // AwaitHome returns once 99% of the given number of user ranges have their lease
 // at home.
 func (l *Lab) AwaitHome(ctx context.Context, userRanges int) error {
-	home := (userRanges*99 + 99) / 100
-	_, err := l.Await(ctx, Counts{User: home, Home: home})
+	return l.AwaitHomeOf(ctx, func() int { return userRanges })
+}
+
+// AwaitHomeOf is AwaitHome for a number of ranges that a merge may yet lower.
+func (l *Lab) AwaitHomeOf(ctx context.Context, userRanges func() int) error {
+	_, err := l.await(ctx, func() Counts {
+		home := (userRanges()*99 + 99) / 100
+		return Counts{User: home, Home: home}
+	}, func(string) {})
 	return err
 }
 

@@ -55,7 +55,7 @@ func (l *Lab) form(ctx context.Context, c *Cluster, progress func(string)) error
 		if len(c.Faults) == 0 {
 			want.Home = want.User
 		}
-		if _, err := l.await(ctx, want, report); err != nil {
+		if _, err := l.await(ctx, func() Counts { return want }, report); err != nil {
 			return "", err
 		}
 		status, err := cluster.Status(ctx, &api.StatusRequest{})

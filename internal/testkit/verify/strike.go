@@ -123,7 +123,7 @@ func (r *round) heal(ctx context.Context) (home time.Duration, err error) {
 	if _, err := drill.Revive(waiting, r.lab); err != nil {
 		return time.Since(began), err
 	}
-	err = r.lab.AwaitHome(waiting, r.watch.userRanges())
+	err = r.lab.AwaitHomeOf(waiting, r.watch.userRanges)
 	return time.Since(began), err
 }
 
