@@ -28,6 +28,8 @@ type ownerWatch struct {
 	owners [][allGroups]*ranges.Descriptor
 	// deleted lists the keys that have gone. The removals may not have been reported yet.
 	deleted []deletion
+	// checked has the last process that was looked at on each node.
+	checked map[ranges.NodeID]*process
 }
 
 type deletion struct {
@@ -41,6 +43,11 @@ func (c *ownerWatch) check(p *process, states []ownedSpan) {
 	for len(c.owners) < int(p.node) {
 		c.owners = append(c.owners, [allGroups]*ranges.Descriptor{})
 	}
+	if c.checked == nil {
+		c.checked = map[ranges.NodeID]*process{}
+	}
+	restarted := c.checked[p.node] != p
+	c.checked[p.node] = p
 	for g := range everyGroup.all() {
 		owner, last := ownerOf(p, g, states), &c.owners[p.node-1][g]
 		switch stored := p.stores(g); {
@@ -50,6 +57,8 @@ func (c *ownerWatch) check(p *process, states []ownedSpan) {
 			*last = owner.desc
 		case owner != nil && !owner.remnant:
 			violated(owner.desc.ID, "%v has a replica of range %d without %v", p, owner.desc.ID, g)
+		case *last != nil && restarted && (*last).Merged != 0:
+			*last = nil // A crash may take the engine back to before a merge, which the log still has.
 		case *last != nil && !p.disk.old:
 			c.deleted, *last = append(c.deleted, deletion{p.node, g, *last}), nil
 		}
