@@ -37,7 +37,7 @@ So whichever range ends at a sealed one can always merge it, and any sealed repl
 
 ## The rules
 
-The model in `internal/testkit/mergemodel` has the first twelve, and finds a history that breaks a promise when any one is left out. It follows one key through MODELSTATES states. It was written from the design after the first code, and its steps for an override and a recovery only restate their rules.
+The model in `internal/testkit/mergemodel` has the first twelve, and finds a history that breaks a promise when any one is left out. It follows one key through 447,180 states. It was written from the design after the first code, and its steps for an override and a recovery only restate their rules.
 
 | Rule | Without it |
 |---|---|
@@ -72,12 +72,20 @@ Neighbours that are sealed at once are merged one after another, and serve nothi
 
 ## Checks
 
-CHECKS
+| Check | Result |
+|---|---|
+| The simulation, with about 15 merges in a seed, beside splits, moves and every fault | 3,260 seeds on four builds. One failed, and the checker was wrong: a crash took an engine back to before a merge that its log still had |
+| The black-box test for 4 minutes with four mergers, under kills, power losses, crash loops, wiped disks and backups | 450 merges, and all 42 promises held |
+| `verify`, 46 rounds, with old disks, twins, damage, wrong clocks and cut links | No wrong answer. Twice its own watcher was wrong, as below |
+| Three or four of six nodes killed amid splits and merges, and then `recover`, 8 times | Every key was right, after 11 to 22 merges in each |
 
 ## Wrong guesses
 
 - The first version refused to seal a range that had any record of a transaction. In `verify`, with transfers running, few merges got through: 2 in one run of 13 rounds, where backups and placements were in the way too. Carrying the records took three lines.
 - The allocator first tossed its coin inside the job, where a skipped turn counted as a success and reset the range's backoff.
+
+- A caller that gave up between the seal and the merge left the range sealed for up to 20 s, since an idle allocator did not look. A seal now wakes it.
+- `verify` counted the ranges once, when the faults ended, and then waited for a range that a late merge had removed.
 
 ## Limits
 
