@@ -220,6 +220,8 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [a-thousand-nodes](a-thousand-nodes.md) | What gives way on 300 and 1,000 machines with a core each |
 | [peers](peers.md) | 0.4's cost and failover beside TigerBeetle's and PostgreSQL's |
 | [region-loss-with-short-timeouts](region-loss-with-short-timeouts.md) | Four builds through a region's loss on the same thirty machines, and the rule for a deaf node |
+| [arrears](arrears.md) | A slow survivor logs writes and applies them later, and windows that follow a write's time |
+| [full-nodes](full-nodes.md) | Where a request waits after a takeover, slow pairs, and telling a full node from a slow one |
 | [slow-machines](slow-machines.md) | One signal for slow nodes, the timers behind false takeovers, and a region's loss beside a slow survivor |
 | [second-limits](second-limits.md) | Limits that a marked test must still keep, and tests that were made strict again |
 | [third-release-figures](third-release-figures.md) | Every run of the main job on nine nodes, in 0.2 and 0.3 |

@@ -2,6 +2,8 @@
 
 **A node applies its own ranges' writes first, and leaders pause a follower that cannot keep up.** Leaders do not slow down for it.
 
+A follower that can still log is now [left in arrears](arrears.md) instead.
+
 ## The problem
 
 On 90 machines, the hosts withheld about two cores from a few nodes. One of them, under `night`, showed every symptom:

@@ -153,6 +153,8 @@ func TestHolderAtHome(t *testing.T) {
 		{"nor moves a system range", func(s *scene) { s.nodes[1].Work.Leases, s.Desc.Space = 99, api.Space_SPACE_SYSTEM }, Wait, AtHome, 0},
 		{"the other has its fair share", func(s *scene) { s.nodes[1].Work.Leases, s.nodes[2].Work.Leases = 2000, 1000 }, Wait, AtHome, 0},
 		{"half of the gap in load", func(s *scene) { s.load(3000, 6000) }, Move, Balancing, 2},
+		{"a weaker node can have a third of its capacity", func(s *scene) { s.load(2000, 9000); s.nodes[2].Work.Capacity = 6000 }, Move, Balancing, 2},
+		{"and no more", func(s *scene) { s.load(2001, 9000); s.nodes[2].Work.Capacity = 6000 }, Wait, AtHome, 0},
 		{"more would overshoot", func(s *scene) { s.load(3001, 6000) }, Wait, AtHome, 0},
 		{"the node could serve twice its load", func(s *scene) { s.load(2500, 5000) }, Wait, AtHome, 0},
 		{"the other is nearly as busy", func(s *scene) { s.load(900, 9000, 7100) }, Wait, AtHome, 0},
