@@ -15,7 +15,7 @@ const (
 	// A link forgets one part in lagMemory of its lag on each tick, so that a route
 	// which has become longer stops counting within a minute.
 	lagMemory = 200
-	// From StormLag on, a node slows its elections.
+	// StormLag is what a peer counts for, if it is silent and still sends frames.
 	StormLag = 100 * time.Millisecond
 	// Snapshots crowd a node once they give it crowdedLag.
 	crowdedLag = 10 * time.Millisecond
@@ -25,8 +25,6 @@ const (
 	maxExtension = time.Second
 	// On full cores a lag comes and goes with each garbage collection. starvedMemory spans several.
 	starvedMemory = 15 * time.Second
-	// A node that is short of CPU halves the work that can wait for each spareLag.
-	spareLag, spareHalvings = 8 * time.Millisecond, 4
 )
 
 // Lag is a node's own: the least that most of its links have.
@@ -34,10 +32,8 @@ type Lag struct {
 	// lasting follows latest over about a second, so that one hiccup hardly shows.
 	Latest, lasting time.Duration
 	// Starved means that the node is short of CPU, and has lately lagged for that.
-	Starved, shortOfCPU bool
-	starvedUntil        clock.Mono
-	// cores is how many the node keeps busy, or zero if that is not known.
-	cores float64
+	Starved      bool
+	starvedUntil clock.Mono
 }
 
 // judge follows each tick's measure of Latest.
@@ -46,7 +42,7 @@ func (g *Lag) judge(shortOfCPU bool, now clock.Mono) {
 	if shortOfCPU && g.lasting >= usualLag {
 		g.starvedUntil = now.Add(starvedMemory)
 	}
-	g.shortOfCPU, g.Starved = shortOfCPU, shortOfCPU && now < g.starvedUntil
+	g.Starved = shortOfCPU && now < g.starvedUntil
 }
 
 // TimeoutExtension is added to each time that the node gives another to answer. A node to
@@ -87,7 +83,6 @@ func (s *Set) gaugeLag() {
 		slices.Sort(lags)
 		g.Latest = lags[(len(lags)-1)/2]
 	}
-	g.cores = s.Planner.Cores()
 	g.judge(s.loop.ShortOfCPU(), s.loop.Now.Mono)
 	s.Heartbeats.NoteStarved(g.Starved)
 	for _, l := range s.Links {
@@ -109,36 +104,3 @@ func (l *Link) Distance() time.Duration { return l.bestTrip }
 
 // Trip ignores small lags, so that all of a node's ranges count on the same few peers.
 func (l *Link) Trip() time.Duration { return l.bestTrip + l.lag().Truncate(Soon) }
-
-// MayYetAnswer reports whether the link lags so much that the answer to an entry that was sent at
-// the given time may still be in its queues. A ping would then repair nothing, and thousands of
-// them would lengthen those queues.
-func (l *Link) MayYetAnswer(sent, now clock.Mono) bool {
-	// The last round trip does not show a queue that has grown since. A frame waits up to a tick at each end.
-	lag := max(l.lag(), now.Sub(l.Latest.Echo)-l.bestTrip-2*health.Tick)
-	// An entry waits for the follower's loop twice, before its sync and after.
-	return lag >= StormLag && now.Sub(sent) < FollowerCheck+2*min(lag, maxExtension)
-}
-
-// Ration scales down an allowance of work that can wait, by half for each StormLag/2 of lag.
-func (g Lag) Ration(allowance int) int {
-	return min(max(allowance>>(2*g.Latest/StormLag), 1), g.Spare(allowance))
-}
-
-// Spare returns the part of an allowance for which the node has CPU to spare. Once its cores are
-// full, a garbage collection can outlast its promises. So work that can wait gives way to
-// the first sign of a queue. What is left after spareHalvings still brings the leases home within a minute.
-//
-// A whole allowance takes a tenth of a core. A node that gets more than one core can give that much of each of
-// two. If it is full of another region's leases, only this work will relieve it.
-func (g Lag) Spare(allowance int) int {
-	if !g.shortOfCPU {
-		return allowance
-	}
-	lag := max(g.Latest, g.lasting)
-	halvings := min(lag/spareLag, spareHalvings)
-	if g.cores > 1 {
-		allowance, halvings = int(float64(allowance)*min(g.cores, 2)), 0
-	}
-	return max(allowance>>max(halvings, 2*lag/StormLag), 1)
-}

@@ -25,7 +25,7 @@ type Set struct {
 	Self       Self
 	Links      Links
 	Heartbeats *heartbeat.Set
-	news       news
+	news       []Change
 	Claims     Claims
 	// Epoch counts the streaks of promises that peers have begun for this process.
 	Epoch support.Epoch

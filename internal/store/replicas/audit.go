@@ -27,15 +27,15 @@ func (r *keeping) auditPostponed(until clock.Mono) {
 
 // auditSkipped panics if a replica that the keeper is not about to look at has anything to do.
 func (s *Set) auditSkipped() {
-	if s.Peers.Self.Lag.TimeoutExtension() > 0 {
-		return // News of peers may not have been spread yet.
-	}
 	now := s.Loop.Now.Mono
 	for r := range s.rows.With(rows.Following) {
 		// Its deadline may rest on an extension that has since been refused, as a review's may.
 		if !s.Peers.Hears(r.Leader()) || !r.Member(r.Self).Votes() {
 			r.keeping.failAudit("it is left to follow", keeper.Decide(r.keeping.facts(), s.schedule.nodes, now))
 		}
+	}
+	if s.Peers.Self.Lag.TimeoutExtension() > 0 {
+		return // As that grows, a review counts peers that have given no sign of life.
 	}
 	for r := range s.rows.With(rows.Stranded) {
 		if s.rows.Due(r.keeping.row) != clock.Never {

@@ -226,8 +226,9 @@ func (s *Set) StartCatchUps() clock.Mono {
 
 	var paced catchUpBatch
 	room := batchCost
-	if !s.givingLeasesAway() {
-		room = s.Peers.Self.Lag.Spare(room)
+	if s.Loop.ShortOfCPU() {
+		// It can give a tenth of each of a few cores. If it is full of another region's leases, only this will relieve it.
+		room = int(batchCost * min(max(s.Peers.Planner.Cores(), 1), 4))
 	}
 	for turns := len(c.debts); turns > 0 && paced.cost < room; turns-- {
 		d, loads := c.debts[0], len(paced.loads)

@@ -22,12 +22,12 @@ const (
 	leastTakeOverLag = 2500
 )
 
-// watch says that by the time due, followers should have the entries through index, which the leader had at since.
+// watch says that by the time due, followers should have the entries through index.
 type watch struct {
 	replica    *Replica
 	leadership *Leadership
 	index      uint64
-	since, due clock.Mono
+	due        clock.Mono
 }
 
 // watchQueue is in order of time. Only a range with entries that some healthy follower may lack is ever there.
@@ -57,16 +57,10 @@ type Followers struct {
 
 // WatchFollowers has a leader check, a little later, that its followers have its entries so far.
 func (r *Followers) WatchFollowers() {
-	if r.watch == 0 {
-		r.watchFor(r.Group.Last(), r.set.Loop.Now.Mono)
+	if s, q := r.set, &r.set.watched; r.watch == 0 {
+		q.list = append(q.list, watch{r.Replica, r.leadership, r.Group.Last(), s.Loop.Now.Mono.Add(peer.FollowerCheck + s.Peers.Self.Lag.TimeoutExtension())})
+		r.watch = q.taken + len(q.list)
 	}
-}
-
-func (r *Followers) watchFor(index uint64, since clock.Mono) {
-	s := r.set
-	q := &s.watched
-	q.list = append(q.list, watch{r.Replica, r.leadership, index, since, s.Loop.Now.Mono.Add(peer.FollowerCheck + s.Peers.Self.Lag.TimeoutExtension())})
-	r.watch = q.taken + len(q.list)
 }
 
 // checkEarly follows an acknowledgement. If no other answer is to come, the check is made now, while the
@@ -130,17 +124,14 @@ func (s *Set) CheckFollowers() {
 func (r *Followers) check(w watch) {
 	r.watch = 0
 	r.noteStragglers()
-	switch behind, awaited := r.findBehind(w); {
-	case awaited:
-		r.watchFor(w.index, w.since)
-	case behind || r.Group.Last() > w.index:
+	if r.findBehind(w) || r.Group.Last() > w.index {
 		r.WatchFollowers()
 	}
 }
 
 // findBehind notes the followers that lack the watched entry or are not proved, and pings those that
-// it could help. It reports whether any is on a healthy node, and whether the answer of any may still come.
-func (r *Followers) findBehind(w watch) (behind, awaited bool) {
+// it could help. It reports whether any is on a healthy node.
+func (r *Followers) findBehind(w watch) (behind bool) {
 	s := r.set
 	r.Behind = r.Behind[:0]
 	for _, follower := range r.FollowerStates() {
@@ -154,11 +145,7 @@ func (r *Followers) findBehind(w watch) (behind, awaited bool) {
 		}
 		l.BehindAt = s.Loop.Now.Mono
 		behind = true
-		switch {
-		case l.Out.Congested() || r.lacks(follower.Replica):
-		case !r.State.Desc.System() && l.MayYetAnswer(w.since, s.Loop.Now.Mono):
-			awaited = true
-		default:
+		if !l.Out.Congested() && !r.lacks(follower.Replica) {
 			r.queuePing(follower.Replica)
 		}
 		if follower.NeedsSnapshot {
@@ -167,7 +154,7 @@ func (r *Followers) findBehind(w watch) (behind, awaited bool) {
 	}
 	r.chooseQuorum()
 	r.hastenCatchUps()
-	return behind, awaited
+	return behind
 }
 
 // repair brings back a follower whose node has returned. It may not know who leads.
