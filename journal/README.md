@@ -100,6 +100,8 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [lending-by-a-dry-run](lending-by-a-dry-run.md) | How a stopped replica lends records, and gives up only what every replica lacks |
 | [rebuild-rate](rebuild-rate.md) | Pacing snapshots by delay, their CPU for each byte, and failovers with cold caches |
 | [steady-replication](steady-replication.md) | Groups that append and commit without the Raft library, which checks them later |
+| [campaign-window](campaign-window.md) | Campaigns paced by their own answers, and a trial of seven rules about lateness, of which four went |
+| [what-a-takeover-costs](what-a-takeover-costs.md) | The profile of a takeover and a return, why frames for cohorts were not built, and the decision to keep our own Raft |
 | [own-raft](own-raft.md) | Replacing etcd's library and its bypass by one path, with the library as the tests' oracle |
 | [log-index-and-catching-up](log-index-and-catching-up.md) | A chained index that gained nothing, and reading a returned peer's entries in one pass |
 | [driver-ticks](driver-ticks.md) | Who turns the loop, the length of a tick, and a large node's ceiling |
