@@ -4,8 +4,8 @@
 
 ## The problem
 
-Campaigns had an allowance for each tick. It rose and fell with the lag, unless the node had requests left to refuse, was capped while most peers were silent, and was cut while a returned node awaited its leaders. A further limit held each turn to 128.
-Lag shows a queue only once the queue exists, so a cold start overshot, and a failover paid a second review for nine ranges in ten.
+Campaigns had an allowance for each tick. It rose and fell with the lag, unless the node had requests left to refuse, was capped while most peers were silent, and was cut while a returned node awaited its leaders.
+Lag shows a queue only once the queue exists, so a cold start overshot.
 
 Ten nodes with 48,000 ranges on one core never settled. Their profile was not one of elections. Each time that a peer was suspected, lost or heard again, the node visited all of its 24,000 leaderless replicas.
 Those passes were 17% of the CPU and the keeper's reviews as much again, and each was long enough for the peers to suspect the node in turn.
@@ -14,7 +14,7 @@ Those passes were 17% of the CPU and the keeper's reviews as much again, and eac
 
 | Choice | Why |
 |---|---|
-| A failover's campaigns all start at once, as do those of system ranges and of ranges with a request waiting | There are only as many as one node had leases, and callers wait for them |
+| A failover's campaigns wait for no answers, and start 128 in a turn. Those of system ranges, and of ranges with a request waiting, start at once | There are only as many as one node had leases, and callers wait for them |
 | Any other takes a place in a window, until it knows a leader or its voters have had two round trips | The queue that they make is then bounded on any machine |
 | The window begins at 16. A campaign that finds another leader narrows it, to 4 at least, and any other widens it, to 128 at most | That tells a returned node from a cold start by the outcome, with no guess from the peers' flags |
 | A replica in the queue has a stance, and no pass visits it | It gets a whole review when its turn comes |
@@ -23,6 +23,8 @@ Those passes were 17% of the CPU and the keeper's reviews as much again, and eac
 
 - **The window alone changed nothing**, because the passes over waiting replicas remained. With the stance, the same cluster kept what it won.
 - **A window of 4 while pings keep coming** was the old rule for a returned node. A new leader's first append counted as a ping, so a cold start stayed at 4, and won 200 leases a second.
+- **Starting a failover's campaigns all in one turn** saves a review for nine ranges in ten, but the busiest range then waits for the whole batch at each step. Nine nodes shared two cores at 4,000 requests a second, and east was cut off four times for each build.
+  From detection to service, the successors' busiest ranges took a mean of 450 ms that way, and 367 ms with 128 in a turn. The slowest range and the callers' worst wait were the same. The trial below ran without the limit.
 - **The queue released replicas that had found a leader meanwhile.** Those are four in five, and each used up a place for a turn. Eight nodes with 30,000 ranges slowed to 150 leases a second.
 
 | Cold start on one core, in single runs on a busy Xeon machine | Before | After |
@@ -52,14 +54,14 @@ The first two runs were slower for every cluster, and took a third more CPU. The
 
 **The first four are deleted.** None did better than the noise, and slowing the moves kept leases away from home. Moves still have their window, and catching up its batches and the follower's window.
 
-**The patience stays.** Both collapses, and the two deepest dips of the later runs, came without it. The time for a storm stays too, since the cut's worst wait was longer without it in four runs of six.
+**The patience stays.** The two collapses, and the deepest dip of the later runs, came without it. The time for a storm stays too, since the cut's worst wait was longer without it in four runs of six.
 The spacing of frames made no difference here, but it is meant for loads that this case does not reach.
 
 Six runs cannot show a small loss, and the four were not tried together without the fifth on that machine. R1LOCAL
 
 ## What this does not cure
 
-- **Turns that are 400 ms apart.** In the simulation, three seeds of six still leave a range without a lease for the 20 s that are watched, and one more for 13 s. A round trip then takes longer than any promise lasts, so even a leader that has won cannot serve.
+- **Turns that are 400 ms apart.** In the simulation, four seeds of six still leave a range without a lease for the 20 s that are watched, and one more for 13 s. A round trip then takes longer than any promise lasts, so even a leader that has won cannot serve.
   That is `starved-failover-is-late`, and no cheaper range helps it.
 - **The nodes' own calls and redials** were to back off, since they had been a quarter of a collapse's CPU. They are now 3 to 6% of it on two full cores and 11% in the worst cold start, and redials are at most 0.7%.
   A slower retry would also delay every recovery, so no backoff was added.

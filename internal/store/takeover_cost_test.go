@@ -222,16 +222,18 @@ func campaignsOf(nodes ...*node) (sum uint64) {
 	return sum
 }
 
-func TestAFailedNodesRangesAllCampaignAtOnce(t *testing.T) {
+func TestAFailedNodesRangesCampaignInTurnsWithoutWaitingForAnswers(t *testing.T) {
 	c := newCrowd(t, 600)
 	c.serve(3 * time.Second)
-	before := campaignsOf(c.nodes[1])
+	successor, before := c.nodes[1], campaignsOf(c.nodes[1])
+	successor.Peers.Hooks.Dispatch = func(*consensus.Message, *peer.Link) {}
 	cutOff(c.nodes[0])
-	for campaignsOf(c.nodes[1]) == before {
+	for campaignsOf(successor) == before {
 		c.serve(step)
 	}
-	if started := int(campaignsOf(c.nodes[1]) - before); started != c.ranges {
-		t.Errorf("the successor began with %d campaigns of %d", started, c.ranges)
+	first := int(campaignsOf(successor) - before)
+	if c.serve(5 * step); first == c.ranges || int(campaignsOf(successor)-before) != c.ranges {
+		t.Errorf("of %d campaigns, the successor began %d at once and %d in all", c.ranges, first, campaignsOf(successor)-before)
 	}
 }
 

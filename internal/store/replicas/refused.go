@@ -12,7 +12,8 @@ import (
 type queue uint8
 
 const (
-	awaitedCampaigns queue = iota
+	failoverCampaigns queue = iota
+	awaitedCampaigns
 	otherCampaigns
 	balancingMoves
 	otherMoves
@@ -45,27 +46,16 @@ func (all *refused) release(q queue, limit int) (released int) {
 	return released
 }
 
-// postpone queues a decision that the budget did not allow. It returns when to look again if no release comes first.
-func (r *keeping) postpone(d keeper.Decision, awaited bool) clock.Mono {
-	s := r.set
-	switch d.Action {
-	case keeper.Campaign:
-		q := otherCampaigns
-		if awaited && d.Rank == 0 {
-			q = awaitedCampaigns
-		}
-		s.refused.add(q, r.Replica)
-		return clock.Never
-	default:
-		q := otherMoves
-		if d.Reason == keeper.Balancing {
-			q = balancingMoves
-		}
-		s.refused.add(q, r.Replica)
-		return max(min(r.leadership.renewAt, s.Loop.Pulse.Next.Add(moveRecheck)), s.Loop.Pulse.Next)
+// postponeMove queues one that the budget did not allow. It returns when to look again if no release comes first.
+func (r *keeping) postponeMove(d keeper.Decision) clock.Mono {
+	s, q := r.set, otherMoves
+	if d.Reason == keeper.Balancing {
+		q = balancingMoves
 	}
+	s.refused.add(q, r.Replica)
+	return max(min(r.leadership.renewAt, s.Loop.Pulse.Next.Add(moveRecheck)), s.Loop.Pulse.Next)
 }
 
 func (r *keeping) awaitsCampaign() bool {
-	return r.queued[awaitedCampaigns] || r.queued[otherCampaigns]
+	return r.queued[failoverCampaigns] || r.queued[awaitedCampaigns] || r.queued[otherCampaigns]
 }
