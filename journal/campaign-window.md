@@ -24,14 +24,14 @@ Those passes were 17% of the CPU and the keeper's reviews as much again, and eac
 - **The window alone changed nothing**, because the passes over waiting replicas remained. With the stance, the same cluster kept what it won.
 - **A window of 4 while pings keep coming** was the old rule for a returned node. A new leader's first append counted as a ping, so a cold start stayed at 4, and won 200 leases a second.
 - **Starting a failover's campaigns all in one turn** saves a review for nine ranges in ten, but the busiest range then waits for the whole batch at each step. Nine nodes shared two cores at 4,000 requests a second, and east was cut off four times for each build.
-  From detection to service, the successors' busiest ranges took a mean of 450 ms that way, and 367 ms with 128 in a turn. The slowest range and the callers' worst wait were the same. The trial below ran without the limit.
+  From detection to service, the successors' busiest ranges took a mean of 450 ms that way, and 365 ms with 128 in a turn. The slowest range and the callers' worst wait were the same. The trial below ran without the limit.
 - **The queue released replicas that had found a leader meanwhile.** Those are four in five, and each used up a place for a turn. Eight nodes with 30,000 ranges slowed to 150 leases a second.
 
 | Cold start on one core, in single runs on a busy Xeon machine | Before | After |
 |---|---|---|
 | 5 nodes, 24,000 ranges | All home in 20 s | 18 s |
 | 8 nodes, 30,000 ranges | Not run | All leased in 24 s, and home in 43 s |
-| 10 nodes, 48,000 ranges | At most 17,274 leases, and often none, in 60 s | COLD48 |
+| 10 nodes, 48,000 ranges | At most 17,274 leases, and often none, in 60 s | Not run again |
 
 ## Seven rules on trial
 
@@ -57,7 +57,7 @@ The first two runs were slower for every cluster, and took a third more CPU. The
 **The patience stays.** The two collapses, and the deepest dip of the later runs, came without it. The time for a storm stays too, since the cut's worst wait was longer without it in four runs of six.
 The spacing of frames made no difference here, but it is meant for loads that this case does not reach.
 
-Six runs cannot show a small loss, and the four were not tried together without the fifth on that machine. R1LOCAL
+Six runs cannot show a small loss, and the four were not tried together without the fifth on that machine.
 
 ## What this does not cure
 
