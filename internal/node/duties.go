@@ -11,6 +11,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/store/replicas"
 	"tallybrook.example/leasekeeper/internal/store/stats"
 
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/allocator"
 	"tallybrook.example/leasekeeper/internal/cluster/membership"
 	"tallybrook.example/leasekeeper/internal/cluster/system"
@@ -85,13 +86,24 @@ func (m *member) heartbeat(ctx context.Context) {
 		}
 		return vitals
 	}}
+	var resting time.Time
+	var outcome error
 	system.Repeat(ctx, m.log, "reporting to the liveness range", membership.HeartbeatEvery, func(ctx context.Context) error {
+		if time.Now().Before(resting) {
+			return outcome
+		}
 		// A heartbeat is written on other nodes' disks, and must not hide a stall of ours.
 		// A node with no replicas has no peers to hear.
 		if m.store.Peers.Stalled() || m.store.Monitor.Status().Replicas > 0 && !m.store.Peers.Working() {
 			return nil
 		}
-		return heart.Beat(ctx)
+		// Release 0.4 would take a rest for silence.
+		if m.version.Allows(version.Editions) {
+			heart.Rest = membership.RestFor(m.tracker.View().Size())
+		}
+		resting = time.Now().Add(heart.Rest)
+		outcome = heart.Beat(ctx)
+		return outcome
 	})
 }
 

@@ -38,11 +38,13 @@ type reading struct {
 }
 
 func readPeriod(view *membership.View) time.Duration {
-	return min(max(readEvery, system.Spacing(view.Size())), membership.HeartbeatEvery)
+	return min(max(readEvery, system.Spacing(view.Size())), membership.HeartbeatEvery+membership.RestFor(view.Size()))
 }
 
 func (h *heartbeats) follow(ctx context.Context, cfg Config) {
 	var version uint64
+	var failure error
+	var retryAt clock.Mono
 	system.Repeat(ctx, cfg.Logger, "reading the nodes' heartbeats", readEvery, func(ctx context.Context) error {
 		view, now := cfg.View(), cfg.Clock.Now().Mono
 		period := readPeriod(view) - readEvery/2
@@ -52,12 +54,16 @@ func (h *heartbeats) follow(ctx context.Context, cfg Config) {
 		if last := h.latest.Load().at; last != 0 && now.Sub(last) < period {
 			return nil
 		}
+		if failure != nil && now < retryAt {
+			return failure
+		}
 		near, unread := neighbourhood(view, cfg.Node, cfg.Store.Status().Peers)
 		live, err := cfg.ReadLiveness(ctx, near)
 		if err == nil {
 			version, live.Unread = view.Version, unread
 			h.latest.Store(&reading{live, now})
 		}
+		failure, retryAt = err, now.Add(2*system.RetryPause(view.Size()))
 		return err
 	})
 }

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// HeartbeatEvery is how often a node reports to the liveness range.
+	// HeartbeatEvery is how often a node reports to the liveness range, apart from its RestFor.
 	HeartbeatEvery = 5 * time.Second
 	// BreakAfter is a silence that one lost heartbeat does not explain.
 	BreakAfter = 5 * HeartbeatEvery / 2
@@ -27,11 +27,16 @@ const (
 	// while the range is down, and no wall clock has any say.
 	clockKey        = system.Liveness + "{beats}/clock"
 	heartbeatPrefix = system.Liveness + "{beats}/node/"
-	// maxAdvance is all that an outage of any length adds to anyone's silence.
+	// beatSpacing has the liveness range take at most 33 heartbeats a second.
+	beatSpacing = 30 * time.Millisecond
+	// maxAdvance, with twice a node's rest, is all that an outage of any length adds to anyone's silence.
 	maxAdvance = 2 * HeartbeatEvery
 	// readAtOnce is within a batch's limit on operations.
 	readAtOnce = 512
 )
+
+// RestFor returns how much longer than HeartbeatEvery a node leaves between heartbeats, in a cluster of so many nodes.
+func RestFor(nodes int) time.Duration { return max(time.Duration(nodes)*beatSpacing-HeartbeatEvery, 0) }
 
 // Vitals is what a node says of itself, for deciding where replicas go.
 type Vitals struct {
@@ -57,6 +62,8 @@ type Heartbeat struct {
 	At time.Duration `json:"at"`
 	// Since is the first of the heartbeats that the node has made without a break.
 	Since time.Duration `json:"since,omitempty"`
+	// Rest is how long the node now means to be silent, on top of HeartbeatEvery.
+	Rest time.Duration `json:"rest,omitempty"`
 	Vitals
 }
 
@@ -66,6 +73,8 @@ type Heart struct {
 	Do     system.Do
 	Clock  clock.Clock
 	Vitals func() Vitals
+	// Rest is as in Heartbeat.
+	Rest time.Duration
 
 	// The last beat that was written, on the liveness clock and on ours.
 	lastAt   time.Duration
@@ -73,7 +82,7 @@ type Heart struct {
 	since    time.Duration
 }
 
-// Beat writes one heartbeat. Call it every HeartbeatEvery.
+// Beat writes one heartbeat. Call it again after HeartbeatEvery and Rest.
 func (h *Heart) Beat(ctx context.Context) error {
 	at, err := readClock(ctx, h.Do)
 	if err != nil {
@@ -81,13 +90,13 @@ func (h *Heart) Beat(ctx context.Context) error {
 	}
 	now := h.Clock.Now().Mono
 	if h.lastMono != 0 {
-		at = max(at, h.lastAt+min(now.Sub(h.lastMono), maxAdvance))
+		at = max(at, h.lastAt+min(now.Sub(h.lastMono), maxAdvance+2*h.Rest))
 	}
 	since := h.since
-	if h.lastMono == 0 || at-h.lastAt > BreakAfter {
+	if h.lastMono == 0 || at-h.lastAt > BreakAfter+2*h.Rest {
 		since = at
 	}
-	value, err := json.Marshal(Heartbeat{h.Node, at, since, h.Vitals()})
+	value, err := json.Marshal(Heartbeat{h.Node, at, since, h.Rest, h.Vitals()})
 	if err != nil {
 		return err
 	}
@@ -162,7 +171,7 @@ func ReadLiveness(ctx context.Context, do system.Do, nodes []ranges.NodeID) (Liv
 	return l, nil
 }
 
-// Silence returns how long others have been beating since the node last did.
+// Silence returns how long others have been beating since the node last did, less the rest that it announced.
 func (l Liveness) Silence(n Node) time.Duration {
-	return max(0, l.Now-max(n.Joined, l.Heartbeats[n.ID].At))
+	return max(0, l.Now-max(n.Joined, l.Heartbeats[n.ID].At+l.Heartbeats[n.ID].Rest))
 }

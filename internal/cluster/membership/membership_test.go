@@ -241,3 +241,32 @@ func TestOnlySilenceAmongWorkingNodesIsDeath(t *testing.T) {
 	c.ok(err)
 	expect("it returns, and a new node has yet to beat", 5*time.Second, hearts)
 }
+
+func TestALargeClustersRestsAreNotSilence(t *testing.T) {
+	c, ctx, now := newCluster(t), t.Context(), clock.Time{Mono: 1}
+	rest, nodes := membership.RestFor(1000), c.Plan.View().Nodes
+	if period := rest + membership.HeartbeatEvery; membership.RestFor(90) != 0 || period != 30*time.Second {
+		t.Fatalf("90 nodes rest for %v, and 1,000 beat every %v", membership.RestFor(90), period)
+	}
+	var hearts []*membership.Heart
+	for _, node := range nodes[:6] {
+		hearts = append(hearts, &membership.Heart{Node: node.ID, Do: c.Do, Clock: skewed{&now, 0}, Rest: rest, Vitals: func() membership.Vitals { return membership.Vitals{} }})
+	}
+	// They beat in turn, and the first stops after five minutes.
+	for beat := range 120 {
+		now = now.Add(membership.HeartbeatEvery)
+		if beat < 60 || beat%6 != 0 {
+			c.ok(hearts[beat%6].Beat(ctx))
+		}
+	}
+	live, err := membership.ReadLiveness(ctx, c.Do, []ranges.NodeID{1, 2, 3, 4, 5, 6})
+	c.ok(err)
+	if silence := live.Silence(nodes[0]); silence < 270*time.Second || silence > 330*time.Second {
+		t.Errorf("a node that stopped five minutes ago has been silent for %v", silence)
+	}
+	for _, node := range nodes[1:6] {
+		if silence, since := live.Silence(node), live.Heartbeats[node.ID].Since; silence > membership.HeartbeatEvery || since > time.Minute {
+			t.Errorf("node %d has been silent for %v, and beating since %v", node.ID, silence, since)
+		}
+	}
+}
