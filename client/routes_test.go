@@ -278,3 +278,21 @@ func TestABusyClientWaitsForItsRoutesAndSendsNothingThroughOtherNodes(t *testing
 		t.Errorf("%d requests went through a node with no replica", len(relayed))
 	}
 }
+
+// A page starts at the key that was missed, and a reverse scan needs the range before that key.
+func TestABusyClientDoesNotWaitForARouteThatNoPageBrings(t *testing.T) {
+	const ranges = 11_000
+	c, key := manyRanges(t, ranges)
+	other := c.dialWith(client.Options{Lazy: true})
+	defer other.Close()
+	wantError(t, other.Preload(t.Context(), client.Span{}), nil)
+	for _, span := range []client.Span{{End: key(ranges - 500)}, {}} {
+		kv := c.dialWith(client.Options{Lazy: true, Region: "west"})
+		defer kv.Close()
+		for i := range 100 {
+			wentDirect(t, c, kv, key(i))
+		}
+		_, err := kv.Do(t.Context(), client.Batch{Then: []client.Op{client.Scan(span, client.ScanOptions{Reverse: true})}})
+		wantError(t, err, nil)
+	}
+}

@@ -68,7 +68,8 @@ func (r *Router) Enter(node ranges.NodeID) {
 
 // dispatchUnrouted makes a client's attempt without a route.
 func (r *Router) dispatchUnrouted(c *call, now clock.Mono) {
-	if r.cfg.Missed != nil && r.cfg.Missed(c.shape.Key) && !c.route().Known() {
+	// The page that is being loaded starts with the key's range, so a request for the one before waits no longer than it takes.
+	if r.cfg.Missed != nil && r.cfg.Missed(c.shape.Key) && !c.route().Known() && !c.dir.Find(c.shape.Key, false).Known() {
 		r.gateways.busy, c.wake = true, now.Add(max(sweepEvery, c.restByAge(now)/2))
 		return
 	}
