@@ -84,5 +84,8 @@ func TestAReadThatFailedIsNeitherTakenForASuccessNorRepeatedAtOnce(t *testing.T)
 		if err := read(t.Context()); err != nil || reads != 2 {
 			t.Errorf("after %d reads and a pause, a call gave %v", reads, err)
 		}
+		if current = true; read(t.Context()) != nil || reads != 2 {
+			t.Error("the success that followed does not stand")
+		}
 	})
 }
