@@ -251,25 +251,27 @@ func TestAQuietClientKeepsToOneNodeOfARegion(t *testing.T) {
 
 // Each node that such a client went through would open a stream to every holder.
 func TestABusyClientWaitsForItsRoutesAndSendsNothingThroughOtherNodes(t *testing.T) {
-	const ranges, relayedAtMost = 11_000, 64
+	const ranges, relayedAtMost = 300, 64
 	c, key := manyRanges(t, ranges)
 	other := c.dialWith(client.Options{Lazy: true})
 	defer other.Close()
 	wantError(t, other.Preload(t.Context(), client.Span{}), nil)
 	kv := c.dialWith(client.Options{Lazy: true, Region: "west"})
 	defer kv.Close()
+	released := make(chan struct{})
+	c.change(func() { c.beforeLocate = func(*api.LocateRequest) { <-released } })
 	c.nodes[3].requests()
 	var wg sync.WaitGroup
-	for i := range 1000 {
+	for i := range ranges {
 		wg.Add(1)
-		kv.Start(t.Context(), client.Batch{Then: []client.Op{client.Get(key(ranges - 1 - i))}}, func(_ client.Result, err error) {
+		kv.Start(t.Context(), client.Batch{Then: []client.Op{client.Get(key(i))}}, func(_ client.Result, err error) {
 			defer wg.Done()
 			if err != nil {
 				t.Error(err)
 			}
 		})
 	}
-	wg.Wait()
+	time.Sleep(200 * time.Millisecond) // for requests that must not come
 	relayed := map[string]bool{}
 	for _, req := range c.nodes[3].requests() {
 		relayed[string(req.Batch.ThenOps[0].GetGet().Key)] = true
@@ -277,6 +279,8 @@ func TestABusyClientWaitsForItsRoutesAndSendsNothingThroughOtherNodes(t *testing
 	if len(relayed) > relayedAtMost {
 		t.Errorf("%d requests went through a node with no replica", len(relayed))
 	}
+	close(released)
+	wg.Wait()
 }
 
 // A page starts at the key that was missed, and a reverse scan needs the range before that key.

@@ -16,6 +16,9 @@ import (
 // shows a node that it has been frozen, even if its neighbours have been too.
 const ClockKey = "leasekeeper-clock"
 
+// leastMillis is in 1973. A time in seconds is below it, and would never show a node anything.
+const leastMillis = 100_000_000_000
+
 // CallersClock returns zero if the caller has given none.
 func CallersClock(ctx context.Context) (clock.Wall, error) {
 	given := metadata.ValueFromIncomingContext(ctx, ClockKey)
@@ -23,7 +26,7 @@ func CallersClock(ctx context.Context) (clock.Wall, error) {
 		return 0, nil
 	}
 	millis, err := strconv.ParseInt(given[0], 10, 64)
-	if err != nil || millis < 0 || millis > math.MaxInt64/int64(time.Millisecond) {
+	if err != nil || millis < leastMillis || millis > math.MaxInt64/int64(time.Millisecond) {
 		return 0, fmt.Errorf("the header %s must be the time in Unix milliseconds, not %.40q", ClockKey, given[0])
 	}
 	return clock.Wall(millis * int64(time.Millisecond)), nil
