@@ -51,7 +51,8 @@ func (c *cluster) trySeal(id ranges.ID) error {
 	return c.ended(func(done func(error)) { holder.Repairer.Seal(id, holder.Replicas.Get(id).State.Desc.Generation, done) })
 }
 
-func (c *cluster) seal(id ranges.ID) (contents state.Contents) {
+func (c *cluster) seal() (contents state.Contents) {
+	const id = sealedRange
 	c.t.Helper()
 	holder := c.holderOf(id)
 	c.must(c.trySeal(id))
@@ -78,7 +79,7 @@ func TestAMergeKeepsKeysAndRequestIDsAndLeavesNothingBehind(t *testing.T) {
 	before := *right.Replicas.Get(sealedRange).Shared.Grant.Load().Desc
 	revision := c.result(right.get("y")).Kvs[0].ModRevision
 
-	c.must(c.merge(c.seal(sealedRange)))
+	c.must(c.merge(c.seal()))
 	holder := c.holderOf(theRange)
 	if sum, value := holder.add("z"), holder.valueOf("y"); sum != 1 || value != "value" {
 		t.Errorf("a retry from before the merge gives %d, and the other key has %q", sum, value)
@@ -97,7 +98,7 @@ func TestAMergeKeepsKeysAndRequestIDsAndLeavesNothingBehind(t *testing.T) {
 func TestContentsThatComeLateReplaceNoLaterRange(t *testing.T) {
 	c, _ := newCluster(t, voters(3)...)
 	c.result(c.splitOff(theRange, "m", sealedRange).write("z", "old"))
-	contents := c.seal(sealedRange)
+	contents := c.seal()
 	c.must(c.merge(contents))
 	later := c.splitOff(theRange, "m", laterRange)
 	c.result(later.write("z", "new"))
@@ -141,7 +142,7 @@ func TestACrashAfterAMergeKeepsWhatTheMergedRangeHadSplitOff(t *testing.T) {
 	c.advance(time.Second)
 	flushed := c.image(follower)
 	c.splitOff(sealedRange, "t", laterRange)
-	contents := c.seal(sealedRange)
+	contents := c.seal()
 	follower.stalled[loop.ChoreLane] = true
 	c.must(c.merge(contents))
 	c.result(c.holderOf(theRange).write("a", "tells the followers of the commit"))
@@ -156,5 +157,26 @@ func TestACrashAfterAMergeKeepsWhatTheMergedRangeHadSplitOff(t *testing.T) {
 	c.advance(time.Second)
 	if left := follower.Replicas.Get(theRange); left == nil || left.State.Desc.Merged == 0 || follower.Replicas.Get(laterRange) == nil || follower.Replicas.Get(sealedRange) != nil {
 		t.Errorf("after the crash the node has %d replicas", follower.Replicas.Count())
+	}
+}
+
+func TestAnOldMergeReplacesNoLaterCopyOfItsKeys(t *testing.T) {
+	c, _ := newCluster(t, voters(3)...)
+	c.result(c.splitOff(theRange, "m", sealedRange).write("z", "old"))
+	contents := c.seal()
+	c.advance(time.Second)
+	behind := c.other(c.holderOf(theRange))
+	behind.deaf = true
+	c.must(c.merge(contents))
+	later := c.splitOff(theRange, "m", laterRange)
+	c.result(later.write("z", "new"))
+	c.must(c.offerSnapshotOf(laterRange, later, behind))
+	copied := behind.Replicas.Get(laterRange)
+
+	behind.deaf = false
+	c.result(c.holderOf(theRange).write("a", "brings the merge"))
+	c.advance(3 * time.Second)
+	if copied.Closed || behind.Replicas.Get(theRange) != nil {
+		t.Errorf("the later copy is closed: %t. The left range's replica has stood aside: %t", copied.Closed, behind.Replicas.Get(theRange) == nil)
 	}
 }

@@ -36,10 +36,12 @@ func (c *cluster) splitDown() (holder *node) {
 }
 
 // offerSnapshot returns what to makes of the range as from has it.
-func (c *cluster) offerSnapshot(from, to *node) (result error) {
+func (c *cluster) offerSnapshot(from, to *node) error { return c.offerSnapshotOf(theRange, from, to) }
+
+func (c *cluster) offerSnapshotOf(id ranges.ID, from, to *node) (result error) {
 	var stream bytes.Buffer
 	var p *repair.Pin
-	r := from.Replicas.Get(theRange)
+	r := from.Replicas.Get(id)
 	p = repair.Of(r).PinAt(r.State.Applied.Index, func(err error) {
 		c.must(err)
 		snap := p.Detach()
