@@ -78,7 +78,7 @@ Neighbours that are sealed at once are merged one after another, and serve nothi
 | The black-box test for 4 minutes with four mergers, under kills, power losses, crash loops, wiped disks and backups | 450 merges, and all 42 promises held |
 | `verify`, 58 rounds, with old disks, twins, damage, wrong clocks and cut links | No wrong answer. Twice its own watcher was wrong, as below |
 | Three or four of six nodes killed amid splits and merges, and then `recover`, 8 times | Every key was right, after 11 to 22 merges in each |
-| Three bugs planted in the real code | The simulation caught a merge that loses its contents, and a unit test caught one that skips the splits in its way. **A merge over a later copy passed 100 seeds**, so it now has a unit test |
+| Three bugs planted in the real code | The simulation caught a merge that loses its contents, and a unit test caught one that skips the splits in its way. **A merge over a later copy passed 450 seeds**, so it now has a unit test |
 
 ## Wrong guesses
 
