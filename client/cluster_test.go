@@ -1,11 +1,13 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
 	"net"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -173,7 +175,12 @@ func (c *cluster) change(f func()) {
 }
 
 func (c *cluster) find(shape batch.Shape) *fakeRange {
-	if i := slices.IndexFunc(c.ranges, func(r *fakeRange) bool { return shape.In(r.desc.Span) }); i >= 0 {
+	// A test may have thousands of ranges, and every request of every node comes here under one lock.
+	i := sort.Search(len(c.ranges), func(i int) bool {
+		span := c.ranges[i].desc.Span
+		return shape.In(span) || !(shape.Before && len(shape.Key) == 0) && bytes.Compare(span.Start, shape.Key) >= 0
+	})
+	if i < len(c.ranges) {
 		return c.ranges[i]
 	}
 	return nil
