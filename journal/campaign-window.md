@@ -21,7 +21,7 @@ Those passes were 17% of the CPU and the keeper's reviews as much again, and eac
 
 ## What failed on the way
 
-- **The window alone changed nothing**, because the passes over waiting replicas remained. With the stance, the same cluster kept what it won.
+- **The window alone changed nothing**, because the passes over waiting replicas remained. With the stance, the same cluster kept what it won, but only while the next flaw held its window at 4.
 - **A window of 4 while pings keep coming** was the old rule for a returned node. A new leader's first append counted as a ping, so a cold start stayed at 4, and won 200 leases a second.
 - **Starting a failover's campaigns all in one turn** saves a review for nine ranges in ten, but the busiest range then waits for the whole batch at each step. Nine nodes shared two cores at 4,000 requests a second, and east was cut off four times for each build.
   From detection to service, the successors' busiest ranges took a mean of 450 ms that way, and 365 ms with 128 in a turn. The slowest range and the callers' worst wait were the same. The trial below ran without the limit.
@@ -31,7 +31,9 @@ Those passes were 17% of the CPU and the keeper's reviews as much again, and eac
 |---|---|---|
 | 5 nodes, 24,000 ranges | All home in 20 s | 18 s |
 | 8 nodes, 30,000 ranges | Not run | All leased in 24 s, and home in 43 s |
-| 10 nodes, 48,000 ranges | At most 17,274 leases, and often none, in 60 s | Not run again |
+| 10 nodes, 48,000 ranges | At most 17,274 leases, and often none, in 60 s | At most 13,527 in 70 s, before the window went by outcomes. Not run since |
+
+`TestAColdStartOnOneCoreKeepsItsLeases` settled within 28 s in all of 11 runs, on cores that other tests also used. In two, the first few hundred or thousand leases lapsed for a moment, so `cold-start-on-few-cores` stays open.
 
 ## Seven rules on trial
 

@@ -5,7 +5,7 @@
 ## The profile
 
 After [cohorts](cohorts.md), no function stood out. A step of one range waited for about fourteen pages of memory, and a message that found its replica cold cost 1.6 to 2.7 µs.
-A takeover exchanges about eighteen messages among the survivors, so its messages alone cost more than the target of 26 µs. To go far below today's cost, ranges would have to share their votes. That is a new protocol, which nodes of 0.4 do not speak.
+A takeover exchanges about eighteen messages among the survivors, so its messages alone cost more than the target of 26 µs. [A later profile](what-a-takeover-costs.md) found the visits to cost more than the messages. To go far below today's cost, ranges would have to share their votes. That is a new protocol, which nodes of 0.4 do not speak.
 
 ## The design
 

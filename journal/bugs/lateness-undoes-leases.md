@@ -55,7 +55,7 @@ All of that work leads back to the first step. Two things filled the cores to be
 | M | A starved follower that waits to be caught up looks again after 9.5 s, and not 1.5 s | `TestAStarvedFollowerThatIsBeingCaughtUpSeldomLooksAgain` |
 | N | The others wait for the first in line while it is campaigning, for up to 2 s by its dead leader's leases and not its load, or 4 s if they are starved. A returned node's few campaigns are rationed too, which has no test | `TestFirstInLineIsWaitedForThoughTheLastHolderHadFewRequests` |
 
-C, G, J, L, M and N's longer wait for starved nodes [have since been deleted](../rows.md#rules-about-lateness), with their tests.
+C, G, J, L, M and N's longer wait for starved nodes [have since been deleted](../rows.md#rules-about-lateness), with their tests. [D and F followed](../campaign-window.md).
 
 ## The first results
 
