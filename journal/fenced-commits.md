@@ -52,12 +52,29 @@ None of those 30 successors on 45 machines had campaigned twice for any range. S
 The kernel closes a crashed process's connections. A peer that sees that suspects it at once, and times it out as soon as three others have seen the same. That proves nothing, so the promises run their course, but the election and the commit now fit inside them.
 It reuses the rule for taking others' word, and has no false alarm from a hiccup. **It does nothing for a pause, a stalled disk, a cut or a machine that loses power.**
 
-Nor does it help a large process. The kernel frees memory before it closes connections, which with ordinary pages took 9 ms for 200 MB, 69 ms for 1 GB and 189 ms for 2 GB. From about 1 GB the timeout comes first.
+Nor does it help a large process. The kernel frees memory before it closes connections, which with ordinary pages took 9 ms for 200 MB, 69 ms for 1 GB and 189 ms for 2 GB. From about 1 GB the timeout comes first. With transparent huge pages, 2 GB took 25 ms.
 
 ### One stall no longer lengthens a busy node's timeout past 250 ms
 
 At full size one stalled sync had given a node 636 ms for a minute, and its 1,807 ranges were the last to fail over. It now takes two long gaps. The price is that a busy machine which keeps stalling for over 250 ms loses its leases twice, and not once.
 This was not measured on real machines.
+
+## On real nodes
+
+`test/bench/failover --parts loaded` ran nine nodes on 32 cores, with 12,000 ranges and 40,000 requests a second. The two builds took turns three times, with two trials of each fault. The later one also has other work on the cost of ranges and on slow nodes, so the gain is not this entry's alone.
+
+| Worst wait, ms | 1fd42def | 65dcad3b | Target |
+|---|---|---|---|
+| Kill | 363, 280, 248, 291, 237, 303 | 237, 289, 203, 283, 205, 273 | 230, **missed** |
+| Pause | 340, 269, 292, 232, 239, 243 | 316, 244, 315, 235, 260, 229 | 230, **missed** |
+| A region killed | 513, 407, 398, 392, 1,027, 358 | 438, 430, 301, 323, 383, 296 | 350, **missed** |
+
+The host withheld CPU in each build's first run, and most in the old one's. A time limit cut the old build's final checks short. The new build had no wrong answer and no failed request.
+
+**What stands in the way is the storm.** In the successors' logs, the slowest range of a node's failure had an election of 41 to 64 ms and a commit of 41 to 70, where one round trip is 30. A region's had 52 to 117 and up to 190, where it is 45.
+In one trial two ranges campaigned twice, and that successor's slowest election took 103 ms. Closed connections took about 30 ms off the detection of the first kill in two runs of three, and little or nothing off the second.
+
+With `--profile marketplace` on a small cluster at 6,000 requests a second, the worst payment took 395 ms with no fault, and 555 ms through a pause and a kill. So a failover adds about as much to a payment as to a post. That was one run.
 
 ## An heir that stands on a neighbour's word: built, and not adopted
 
@@ -95,7 +112,7 @@ A floor that falls to 60 ms only while two thirds of a node's peers have been st
 
 ## How it was checked
 
-- `internal/testkit/fencemodel` plays random histories of one range. It catches all 11 planted flaws, the rarest in its 4,296th history.
+- `internal/testkit/fencemodel` plays random histories of one range. It catches all 11 planted flaws, the rarest in its 4,296th history. The sound design passed 40,000.
 - The simulation's random faults caught a missing fence in 4 of 150 seeds, and **never caught a fence that a later leader ignores**. Failures seldom have a candidate win while the holder still serves.
   So `TestNoCoupOverlapsAWorkingHolder` has replicas stand with no cause, one after another, against a holder that hears nothing. It catches each of seven bugs planted in the real code.
 - A voter that dates an answer just after its own start is caught only by the model.

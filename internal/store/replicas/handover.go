@@ -9,6 +9,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
 // A move is an election, and takes two round trips. The holder takes no writes meanwhile, but as a rule it goes on
@@ -43,12 +44,13 @@ type heldTerm struct {
 	until    clock.Mono
 }
 
-// mayServeOn is false for a holder whose word may be late, since the writes wait for it.
-func (r *Leadership) mayServeOn() bool {
+// mayServeOn is false for a holder whose word may come later than a commit would, since the writes wait for it.
+func (r *Leadership) mayServeOn(target ranges.Replica) bool {
 	s := r.set
 	me := &s.Peers.Self
 	prompt := !me.Slow() && !me.Lag.Starved && !me.Clogging.Degraded(s.Loop.Now.Mono)
-	return prompt && r.dispensable() && r.Serving() && !r.ChangingRange && s.Loop.Version.Allows(version.FencedCommits)
+	near := s.Peers.Link(target.Node).Distance() <= r.Followers.quorum.trip+peer.Soon
+	return prompt && near && r.dispensable() && r.Serving() && !r.ChangingRange && s.Loop.Version.Allows(version.FencedCommits)
 }
 
 // dispensable reports whether an election should be as quick without this replica's vote. That takes all the other voters.
