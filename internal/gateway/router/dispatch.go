@@ -125,9 +125,14 @@ func (r *Router) detour(c *call, rt routes.Entry, holder ranges.NodeID, now cloc
 		if !c.mayTry(dest, now) {
 			continue
 		}
+		var failed clock.Mono
+		if c.req.Space == api.Space_SPACE_SYSTEM {
+			failed = dest.failedAt
+		}
 		rank := []int{
 			penalty(!r.heard(dest, now)),
 			slices.Index(c.tried, node),
+			int(failed),
 			penalty(dest.slow()),
 			penalty(node == holder || (dest.back > lost && now.Sub(dest.back) < settling)),
 			penalty(node != preferred),
