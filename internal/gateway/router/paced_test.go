@@ -62,7 +62,9 @@ func TestPacedCallsDoNotAllGoThroughOneReplicaThatIsCutOffFromItsRange(t *testin
 			routine := readOf("system")
 			routine.Space = api.Space_SPACE_SYSTEM
 			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
-			_, err = r.Do(ctx, routine)
+			ended := make(chan error, 1) // Do's own channels are pooled, and would outlive the fake clock.
+			r.Start(ctx, routine, func(_ *api.Response, err error) { ended <- err })
+			err = <-ended
 			cancel()
 		}
 		if err != nil {
