@@ -1404,6 +1404,7 @@ type LedgerCall struct {
 	//	*LedgerCall_Close
 	//	*LedgerCall_State
 	//	*LedgerCall_Lookup
+	//	*LedgerCall_Answered
 	//	*LedgerCall_Older
 	//	*LedgerCall_Statement
 	//	*LedgerCall_Period
@@ -1511,6 +1512,15 @@ func (x *LedgerCall) GetLookup() []byte {
 	return nil
 }
 
+func (x *LedgerCall) GetAnswered() []byte {
+	if x != nil {
+		if x, ok := x.Call.(*LedgerCall_Answered); ok {
+			return x.Answered
+		}
+	}
+	return nil
+}
+
 func (x *LedgerCall) GetOlder() *OlderCall {
 	if x != nil {
 		if x, ok := x.Call.(*LedgerCall_Older); ok {
@@ -1565,7 +1575,7 @@ func (x *LedgerCall) GetHolds() *HoldsCall {
 	return nil
 }
 
-func (x *LedgerCall) GetFindRef() *NoArguments {
+func (x *LedgerCall) GetFindRef() *FindRefCall {
 	if x != nil {
 		if x, ok := x.Call.(*LedgerCall_FindRef); ok {
 			return x.FindRef
@@ -1643,6 +1653,11 @@ type LedgerCall_Lookup struct {
 	Lookup []byte `protobuf:"bytes,6,opt,name=lookup,proto3,oneof"`
 }
 
+type LedgerCall_Answered struct {
+	// A post's ID. The call fails unless that has a first answer, and reads no entry.
+	Answered []byte `protobuf:"bytes,33,opt,name=answered,proto3,oneof"`
+}
+
 type LedgerCall_Older struct {
 	Older *OlderCall `protobuf:"bytes,7,opt,name=older,proto3,oneof"`
 }
@@ -1670,7 +1685,7 @@ type LedgerCall_Holds struct {
 
 type LedgerCall_FindRef struct {
 	// It has no account but the key of a reference.
-	FindRef *NoArguments `protobuf:"bytes,31,opt,name=find_ref,json=findRef,proto3,oneof"`
+	FindRef *FindRefCall `protobuf:"bytes,31,opt,name=find_ref,json=findRef,proto3,oneof"`
 }
 
 type LedgerCall_Books struct {
@@ -1704,6 +1719,8 @@ func (*LedgerCall_Close) isLedgerCall_Call() {}
 func (*LedgerCall_State) isLedgerCall_Call() {}
 
 func (*LedgerCall_Lookup) isLedgerCall_Call() {}
+
+func (*LedgerCall_Answered) isLedgerCall_Call() {}
 
 func (*LedgerCall_Older) isLedgerCall_Call() {}
 
@@ -2589,7 +2606,7 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x12expires_unix_milli\x18\x05 \x01(\x03R\x10expiresUnixMilli\x12\x12\n" +
 	"\x04held\x18\x1e \x01(\x03R\x04held\x12\x1d\n" +
 	"\n" +
-	"hold_ended\x18\x06 \x01(\tR\tholdEnded\"\xc4\x06\n" +
+	"hold_ended\x18\x06 \x01(\tR\tholdEnded\"\xe2\x06\n" +
 	"\n" +
 	"LedgerCall\x12:\n" +
 	"\btransfer\x18\x01 \x01(\v2\x1c.leasekeeper.v1.TransferCallH\x00R\btransfer\x12\x14\n" +
@@ -2597,7 +2614,8 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"\x04open\x18\x03 \x01(\fH\x00R\x04open\x123\n" +
 	"\x05close\x18\x04 \x01(\v2\x1b.leasekeeper.v1.NoArgumentsH\x00R\x05close\x123\n" +
 	"\x05state\x18\x05 \x01(\v2\x1b.leasekeeper.v1.NoArgumentsH\x00R\x05state\x12\x18\n" +
-	"\x06lookup\x18\x06 \x01(\fH\x00R\x06lookup\x121\n" +
+	"\x06lookup\x18\x06 \x01(\fH\x00R\x06lookup\x12\x1c\n" +
+	"\banswered\x18! \x01(\fH\x00R\banswered\x121\n" +
 	"\x05older\x18\a \x01(\v2\x19.leasekeeper.v1.OlderCallH\x00R\x05older\x12=\n" +
 	"\tstatement\x18\b \x01(\v2\x1d.leasekeeper.v1.StatementCallH\x00R\tstatement\x124\n" +
 	"\x06period\x18\t \x01(\v2\x1a.leasekeeper.v1.PeriodCallH\x00R\x06period\x12\x1f\n" +
@@ -2605,7 +2623,7 @@ const file_leasekeeper_v1_ledger_op_proto_rawDesc = "" +
 	"balance_at\x18\x14 \x01(\x03H\x00R\tbalanceAt\x12.\n" +
 	"\x04find\x18\x1e \x01(\v2\x18.leasekeeper.v1.FindCallH\x00R\x04find\x121\n" +
 	"\x05holds\x18  \x01(\v2\x19.leasekeeper.v1.HoldsCallH\x00R\x05holds\x128\n" +
-	"\bfind_ref\x18\x1f \x01(\v2\x1b.leasekeeper.v1.NoArgumentsH\x00R\afindRef\x121\n" +
+	"\bfind_ref\x18\x1f \x01(\v2\x1b.leasekeeper.v1.FindRefCallH\x00R\afindRef\x121\n" +
 	"\x05books\x18\x15 \x01(\v2\x19.leasekeeper.v1.BooksCallH\x00R\x05books\x121\n" +
 	"\x05rules\x18\x16 \x01(\v2\x19.leasekeeper.v1.RulesCallH\x00R\x05rules\x12=\n" +
 	"\tretention\x18( \x01(\v2\x1d.leasekeeper.v1.RetentionCallH\x00R\tretention\x127\n" +
@@ -2762,16 +2780,17 @@ var file_leasekeeper_v1_ledger_op_proto_goTypes = []any{
 	(*EntryLine)(nil),     // 26: leasekeeper.v1.EntryLine
 	(*FindCall)(nil),      // 27: leasekeeper.v1.FindCall
 	(*HoldsCall)(nil),     // 28: leasekeeper.v1.HoldsCall
-	(*BooksCall)(nil),     // 29: leasekeeper.v1.BooksCall
-	(*RulesCall)(nil),     // 30: leasekeeper.v1.RulesCall
-	(*RetentionCall)(nil), // 31: leasekeeper.v1.RetentionCall
-	(*RetiredCall)(nil),   // 32: leasekeeper.v1.RetiredCall
-	(*TransferTerms)(nil), // 33: leasekeeper.v1.TransferTerms
-	(*Account)(nil),       // 34: leasekeeper.v1.Account
-	(*BooksTerms)(nil),    // 35: leasekeeper.v1.BooksTerms
-	(*Retention)(nil),     // 36: leasekeeper.v1.Retention
-	(*FoundTransfer)(nil), // 37: leasekeeper.v1.FoundTransfer
-	(*HoldsPage)(nil),     // 38: leasekeeper.v1.HoldsPage
+	(*FindRefCall)(nil),   // 29: leasekeeper.v1.FindRefCall
+	(*BooksCall)(nil),     // 30: leasekeeper.v1.BooksCall
+	(*RulesCall)(nil),     // 31: leasekeeper.v1.RulesCall
+	(*RetentionCall)(nil), // 32: leasekeeper.v1.RetentionCall
+	(*RetiredCall)(nil),   // 33: leasekeeper.v1.RetiredCall
+	(*TransferTerms)(nil), // 34: leasekeeper.v1.TransferTerms
+	(*Account)(nil),       // 35: leasekeeper.v1.Account
+	(*BooksTerms)(nil),    // 36: leasekeeper.v1.BooksTerms
+	(*Retention)(nil),     // 37: leasekeeper.v1.Retention
+	(*FoundTransfer)(nil), // 38: leasekeeper.v1.FoundTransfer
+	(*HoldsPage)(nil),     // 39: leasekeeper.v1.HoldsPage
 }
 var file_leasekeeper_v1_ledger_op_proto_depIdxs = []int32{
 	9,  // 0: leasekeeper.v1.LedgerOp.posts:type_name -> leasekeeper.v1.Posts
@@ -2800,24 +2819,24 @@ var file_leasekeeper_v1_ledger_op_proto_depIdxs = []int32{
 	24, // 23: leasekeeper.v1.LedgerCall.period:type_name -> leasekeeper.v1.PeriodCall
 	27, // 24: leasekeeper.v1.LedgerCall.find:type_name -> leasekeeper.v1.FindCall
 	28, // 25: leasekeeper.v1.LedgerCall.holds:type_name -> leasekeeper.v1.HoldsCall
-	17, // 26: leasekeeper.v1.LedgerCall.find_ref:type_name -> leasekeeper.v1.NoArguments
-	29, // 27: leasekeeper.v1.LedgerCall.books:type_name -> leasekeeper.v1.BooksCall
-	30, // 28: leasekeeper.v1.LedgerCall.rules:type_name -> leasekeeper.v1.RulesCall
-	31, // 29: leasekeeper.v1.LedgerCall.retention:type_name -> leasekeeper.v1.RetentionCall
-	32, // 30: leasekeeper.v1.LedgerCall.retired:type_name -> leasekeeper.v1.RetiredCall
+	29, // 26: leasekeeper.v1.LedgerCall.find_ref:type_name -> leasekeeper.v1.FindRefCall
+	30, // 27: leasekeeper.v1.LedgerCall.books:type_name -> leasekeeper.v1.BooksCall
+	31, // 28: leasekeeper.v1.LedgerCall.rules:type_name -> leasekeeper.v1.RulesCall
+	32, // 29: leasekeeper.v1.LedgerCall.retention:type_name -> leasekeeper.v1.RetentionCall
+	33, // 30: leasekeeper.v1.LedgerCall.retired:type_name -> leasekeeper.v1.RetiredCall
 	19, // 31: leasekeeper.v1.TransferCall.legs:type_name -> leasekeeper.v1.LegCall
-	33, // 32: leasekeeper.v1.TransferCall.terms:type_name -> leasekeeper.v1.TransferTerms
+	34, // 32: leasekeeper.v1.TransferCall.terms:type_name -> leasekeeper.v1.TransferTerms
 	20, // 33: leasekeeper.v1.LegCall.hint:type_name -> leasekeeper.v1.AccountHint
 	23, // 34: leasekeeper.v1.StatementCall.after:type_name -> leasekeeper.v1.Bookmark
 	15, // 35: leasekeeper.v1.LedgerReply.receipts:type_name -> leasekeeper.v1.FirstAnswer
 	20, // 36: leasekeeper.v1.LedgerReply.hints:type_name -> leasekeeper.v1.AccountHint
-	34, // 37: leasekeeper.v1.LedgerReply.account:type_name -> leasekeeper.v1.Account
+	35, // 37: leasekeeper.v1.LedgerReply.account:type_name -> leasekeeper.v1.Account
 	26, // 38: leasekeeper.v1.LedgerReply.entries:type_name -> leasekeeper.v1.EntryLine
 	23, // 39: leasekeeper.v1.LedgerReply.bookmark:type_name -> leasekeeper.v1.Bookmark
-	35, // 40: leasekeeper.v1.LedgerReply.books:type_name -> leasekeeper.v1.BooksTerms
-	36, // 41: leasekeeper.v1.LedgerReply.retention:type_name -> leasekeeper.v1.Retention
-	37, // 42: leasekeeper.v1.LedgerReply.found:type_name -> leasekeeper.v1.FoundTransfer
-	38, // 43: leasekeeper.v1.LedgerReply.holds:type_name -> leasekeeper.v1.HoldsPage
+	36, // 40: leasekeeper.v1.LedgerReply.books:type_name -> leasekeeper.v1.BooksTerms
+	37, // 41: leasekeeper.v1.LedgerReply.retention:type_name -> leasekeeper.v1.Retention
+	38, // 42: leasekeeper.v1.LedgerReply.found:type_name -> leasekeeper.v1.FoundTransfer
+	39, // 43: leasekeeper.v1.LedgerReply.holds:type_name -> leasekeeper.v1.HoldsPage
 	44, // [44:44] is the sub-list for method output_type
 	44, // [44:44] is the sub-list for method input_type
 	44, // [44:44] is the sub-list for extension type_name
@@ -2851,6 +2870,7 @@ func file_leasekeeper_v1_ledger_op_proto_init() {
 		(*LedgerCall_Close)(nil),
 		(*LedgerCall_State)(nil),
 		(*LedgerCall_Lookup)(nil),
+		(*LedgerCall_Answered)(nil),
 		(*LedgerCall_Older)(nil),
 		(*LedgerCall_Statement)(nil),
 		(*LedgerCall_Period)(nil),

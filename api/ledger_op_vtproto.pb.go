@@ -1314,6 +1314,22 @@ func (m *LedgerCall_Holds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *LedgerCall_Answered) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *LedgerCall_Answered) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.Answered)
+	copy(dAtA[i:], m.Answered)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Answered)))
+	i--
+	dAtA[i] = 0x2
+	i--
+	dAtA[i] = 0x8a
+	return len(dAtA) - i, nil
+}
 func (m *LedgerCall_Retention) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -2675,6 +2691,16 @@ func (m *LedgerCall_Holds) SizeVT() (n int) {
 	} else {
 		n += 3
 	}
+	return n
+}
+func (m *LedgerCall_Answered) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Answered)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
 func (m *LedgerCall_Retention) SizeVT() (n int) {
@@ -5742,7 +5768,7 @@ func (m *LedgerCall) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &NoArguments{}
+				v := &FindRefCall{}
 				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -5789,6 +5815,39 @@ func (m *LedgerCall) UnmarshalVT(dAtA []byte) error {
 				}
 				m.Call = &LedgerCall_Holds{Holds: v}
 			}
+			iNdEx = postIndex
+		case 33:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Answered", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := make([]byte, postIndex-iNdEx)
+			copy(v, dAtA[iNdEx:postIndex])
+			m.Call = &LedgerCall_Answered{Answered: v}
 			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {
@@ -10413,7 +10472,7 @@ func (m *LedgerCall) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 			} else {
-				v := &NoArguments{}
+				v := &FindRefCall{}
 				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 					return err
 				}
@@ -10460,6 +10519,38 @@ func (m *LedgerCall) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				m.Call = &LedgerCall_Holds{Holds: v}
 			}
+			iNdEx = postIndex
+		case 33:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Answered", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			v := dAtA[iNdEx:postIndex]
+			m.Call = &LedgerCall_Answered{Answered: v}
 			iNdEx = postIndex
 		case 40:
 			if wireType != 2 {

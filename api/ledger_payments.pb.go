@@ -489,6 +489,60 @@ func (x *FindCall) GetName() string {
 	return ""
 }
 
+// FindRefCall asks for the link to the transfer that has a reference.
+type FindRefCall struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The node that checks the caller's rights sets these. A restricted caller is denied a link to an account that starts with none of its prefixes.
+	Restricted    bool     `protobuf:"varint,1,opt,name=restricted,proto3" json:"restricted,omitempty"`
+	Prefixes      [][]byte `protobuf:"bytes,2,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindRefCall) Reset() {
+	*x = FindRefCall{}
+	mi := &file_leasekeeper_v1_ledger_payments_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindRefCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindRefCall) ProtoMessage() {}
+
+func (x *FindRefCall) ProtoReflect() protoreflect.Message {
+	mi := &file_leasekeeper_v1_ledger_payments_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindRefCall.ProtoReflect.Descriptor instead.
+func (*FindRefCall) Descriptor() ([]byte, []int) {
+	return file_leasekeeper_v1_ledger_payments_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FindRefCall) GetRestricted() bool {
+	if x != nil {
+		return x.Restricted
+	}
+	return false
+}
+
+func (x *FindRefCall) GetPrefixes() [][]byte {
+	if x != nil {
+		return x.Prefixes
+	}
+	return nil
+}
+
 // FoundTransfer has either a link to follow, or all the rest.
 type FoundTransfer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -501,7 +555,7 @@ type FoundTransfer struct {
 
 func (x *FoundTransfer) Reset() {
 	*x = FoundTransfer{}
-	mi := &file_leasekeeper_v1_ledger_payments_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_ledger_payments_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +567,7 @@ func (x *FoundTransfer) String() string {
 func (*FoundTransfer) ProtoMessage() {}
 
 func (x *FoundTransfer) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_payments_proto_msgTypes[8]
+	mi := &file_leasekeeper_v1_ledger_payments_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +580,7 @@ func (x *FoundTransfer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundTransfer.ProtoReflect.Descriptor instead.
 func (*FoundTransfer) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_payments_proto_rawDescGZIP(), []int{8}
+	return file_leasekeeper_v1_ledger_payments_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *FoundTransfer) GetLink() *TransferLink {
@@ -561,7 +615,7 @@ type HoldsCall struct {
 
 func (x *HoldsCall) Reset() {
 	*x = HoldsCall{}
-	mi := &file_leasekeeper_v1_ledger_payments_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_ledger_payments_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +627,7 @@ func (x *HoldsCall) String() string {
 func (*HoldsCall) ProtoMessage() {}
 
 func (x *HoldsCall) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_payments_proto_msgTypes[9]
+	mi := &file_leasekeeper_v1_ledger_payments_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +640,7 @@ func (x *HoldsCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsCall.ProtoReflect.Descriptor instead.
 func (*HoldsCall) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_payments_proto_rawDescGZIP(), []int{9}
+	return file_leasekeeper_v1_ledger_payments_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *HoldsCall) GetAfter() []byte {
@@ -613,7 +667,7 @@ type HoldsPage struct {
 
 func (x *HoldsPage) Reset() {
 	*x = HoldsPage{}
-	mi := &file_leasekeeper_v1_ledger_payments_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_ledger_payments_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +679,7 @@ func (x *HoldsPage) String() string {
 func (*HoldsPage) ProtoMessage() {}
 
 func (x *HoldsPage) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_payments_proto_msgTypes[10]
+	mi := &file_leasekeeper_v1_ledger_payments_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +692,7 @@ func (x *HoldsPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldsPage.ProtoReflect.Descriptor instead.
 func (*HoldsPage) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_payments_proto_rawDescGZIP(), []int{10}
+	return file_leasekeeper_v1_ledger_payments_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HoldsPage) GetHolds() []*HoldLine {
@@ -666,7 +720,7 @@ type HoldLine struct {
 
 func (x *HoldLine) Reset() {
 	*x = HoldLine{}
-	mi := &file_leasekeeper_v1_ledger_payments_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_ledger_payments_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +732,7 @@ func (x *HoldLine) String() string {
 func (*HoldLine) ProtoMessage() {}
 
 func (x *HoldLine) ProtoReflect() protoreflect.Message {
-	mi := &file_leasekeeper_v1_ledger_payments_proto_msgTypes[11]
+	mi := &file_leasekeeper_v1_ledger_payments_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +745,7 @@ func (x *HoldLine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HoldLine.ProtoReflect.Descriptor instead.
 func (*HoldLine) Descriptor() ([]byte, []int) {
-	return file_leasekeeper_v1_ledger_payments_proto_rawDescGZIP(), []int{11}
+	return file_leasekeeper_v1_ledger_payments_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HoldLine) GetId() []byte {
@@ -748,7 +802,12 @@ const file_leasekeeper_v1_ledger_payments_proto_rawDesc = "" +
 	"\aamounts\x18\x02 \x03(\x12R\aamounts\".\n" +
 	"\bFindCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xb2\x01\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"I\n" +
+	"\vFindRefCall\x12\x1e\n" +
+	"\n" +
+	"restricted\x18\x01 \x01(\bR\n" +
+	"restricted\x12\x1a\n" +
+	"\bprefixes\x18\x02 \x03(\fR\bprefixes\"\xb2\x01\n" +
 	"\rFoundTransfer\x120\n" +
 	"\x04link\x18\x01 \x01(\v2\x1c.leasekeeper.v1.TransferLinkR\x04link\x126\n" +
 	"\x06record\x18\x02 \x01(\v2\x1e.leasekeeper.v1.TransferRecordR\x06record\x127\n" +
@@ -776,7 +835,7 @@ func file_leasekeeper_v1_ledger_payments_proto_rawDescGZIP() []byte {
 	return file_leasekeeper_v1_ledger_payments_proto_rawDescData
 }
 
-var file_leasekeeper_v1_ledger_payments_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_leasekeeper_v1_ledger_payments_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_leasekeeper_v1_ledger_payments_proto_goTypes = []any{
 	(*TransferRecord)(nil),   // 0: leasekeeper.v1.TransferRecord
 	(*RecordedLeg)(nil),      // 1: leasekeeper.v1.RecordedLeg
@@ -786,10 +845,11 @@ var file_leasekeeper_v1_ledger_payments_proto_goTypes = []any{
 	(*Reversals)(nil),        // 5: leasekeeper.v1.Reversals
 	(*RecordedReversal)(nil), // 6: leasekeeper.v1.RecordedReversal
 	(*FindCall)(nil),         // 7: leasekeeper.v1.FindCall
-	(*FoundTransfer)(nil),    // 8: leasekeeper.v1.FoundTransfer
-	(*HoldsCall)(nil),        // 9: leasekeeper.v1.HoldsCall
-	(*HoldsPage)(nil),        // 10: leasekeeper.v1.HoldsPage
-	(*HoldLine)(nil),         // 11: leasekeeper.v1.HoldLine
+	(*FindRefCall)(nil),      // 8: leasekeeper.v1.FindRefCall
+	(*FoundTransfer)(nil),    // 9: leasekeeper.v1.FoundTransfer
+	(*HoldsCall)(nil),        // 10: leasekeeper.v1.HoldsCall
+	(*HoldsPage)(nil),        // 11: leasekeeper.v1.HoldsPage
+	(*HoldLine)(nil),         // 12: leasekeeper.v1.HoldLine
 }
 var file_leasekeeper_v1_ledger_payments_proto_depIdxs = []int32{
 	1,  // 0: leasekeeper.v1.TransferRecord.legs:type_name -> leasekeeper.v1.RecordedLeg
@@ -801,7 +861,7 @@ var file_leasekeeper_v1_ledger_payments_proto_depIdxs = []int32{
 	4,  // 6: leasekeeper.v1.FoundTransfer.link:type_name -> leasekeeper.v1.TransferLink
 	0,  // 7: leasekeeper.v1.FoundTransfer.record:type_name -> leasekeeper.v1.TransferRecord
 	5,  // 8: leasekeeper.v1.FoundTransfer.reversals:type_name -> leasekeeper.v1.Reversals
-	11, // 9: leasekeeper.v1.HoldsPage.holds:type_name -> leasekeeper.v1.HoldLine
+	12, // 9: leasekeeper.v1.HoldsPage.holds:type_name -> leasekeeper.v1.HoldLine
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -820,7 +880,7 @@ func file_leasekeeper_v1_ledger_payments_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_leasekeeper_v1_ledger_payments_proto_rawDesc), len(file_leasekeeper_v1_ledger_payments_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

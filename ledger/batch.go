@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/base/fanout"
 )
@@ -146,13 +147,23 @@ func refusesToo(err error, first, p Posting) bool {
 
 // repeatOrRefuse sends p only if its ID has an answer. So p cannot apply out of order, even if the rule has just been lifted.
 func (l *Ledger) repeatOrRefuse(ctx context.Context, p MerchantPosting, refusal error) (out Outcome[Receipt]) {
-	switch _, out.Err = l.Lookup(ctx, p.Merchant, p.ID); {
-	case out.Err == nil || errors.Is(out.Err, ErrDeclined) || errors.Is(out.Err, ErrColdUnavailable):
+	switch out.Err = l.checkAnswered(ctx, p.Merchant, p.ID); {
+	case out.Err == nil:
 		out.Value, out.Err = l.Post(ctx, p.Merchant, p.Posting)
 	case errors.Is(out.Err, ErrNotFound):
 		out.Err = refusal
 	}
 	return out
+}
+
+// checkAnswered returns ErrNotFound unless id has a first answer. Unlike Lookup it reads no entry, which may be in a bucket.
+func (l *Ledger) checkAnswered(ctx context.Context, m Merchant, id string) (err error) {
+	if l.delegates() {
+		_, _, err = l.call(ctx, m, &api.LedgerCall{Call: &api.LedgerCall_Answered{Answered: []byte(id)}})
+	} else if err = m.checkID(id); err == nil {
+		_, err = l.history(m).recordOfID(ctx, id)
+	}
+	return err
 }
 
 // stopsEveryPost reports whether err is about the cluster or the caller, and not about one post.

@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
@@ -62,7 +64,7 @@ func (l *Ledger) GetTransferByRef(ctx context.Context, ref string) (Payment, err
 		return Payment{}, err
 	}
 	// This is always left to a node, since few callers may read the keys of references.
-	op := &api.LedgerOp{Account: []byte(account.RefKey(ref)), Call: &api.LedgerOp_Whole{Whole: &api.LedgerCall{Call: &api.LedgerCall_FindRef{FindRef: new(api.NoArguments)}}}}
+	op := &api.LedgerOp{Account: []byte(account.RefKey(ref)), Call: &api.LedgerOp_Whole{Whole: &api.LedgerCall{Call: &api.LedgerCall_FindRef{FindRef: new(api.FindRefCall)}}}}
 	result, err := l.kv.Do(ctx, batchOf(ctx, op))
 	found, _, err := outcomeOf(op, result, err)
 	if err != nil {
@@ -172,7 +174,7 @@ func (l *Ledger) recordOfLeg(ctx context.Context, m Merchant, call *api.FindCall
 }
 
 // findRef answers a call about the key of a reference.
-func (s Server) findRef(ctx context.Context, key []byte) (*api.FoundTransfer, error) {
+func (s Server) findRef(ctx context.Context, key []byte, call *api.FindRefCall) (*api.FoundTransfer, error) {
 	kv, err := s.l.optional(ctx, string(key))
 	if err != nil {
 		return nil, err
@@ -180,5 +182,8 @@ func (s Server) findRef(ctx context.Context, key []byte) (*api.FoundTransfer, er
 		return nil, &failure{bitsOf(ErrNotFound), "no transfer has this reference"}
 	}
 	link, err := linkIn(kv)
+	if err == nil && call.Restricted && !slices.ContainsFunc(call.Prefixes, func(prefix []byte) bool { return bytes.HasPrefix(link.Account, prefix) }) {
+		return nil, &failure{bitsOf(client.ErrDenied), account.ForeignRef}
+	}
 	return &api.FoundTransfer{Link: link}, err
 }

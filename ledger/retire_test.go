@@ -211,6 +211,21 @@ func TestTheCheckAfterARestoreReadsNothingFromTheBucket(t *testing.T) {
 	a.wantEntries()
 }
 
+func TestRepeatsBesideARefusedPostOfTheirBatchReadNothingFromTheBucket(t *testing.T) {
+	w, _, _ := newBooks(t, typed)
+	l, cold, ctx := w.books, new(coldMemory), t.Context()
+	l.cold = cold
+	posts := []MerchantPosting{{shop, Posting{ID: "new", Amount: -1}}, {shop, Posting{ID: "a", Amount: -1}}, {shop, Posting{ID: "b", Amount: -1}}}
+	check(t, errorOf(l.PostEach(ctx, posts[1:])))
+	parcel, err := NewServer(l).Pack(ctx, shop, time.Now().AddDate(100, 0, 0), cold)
+	check(t, err)
+	check(t, errors.Join(errorOf(parcel.Commit(ctx)), errorOf(l.Freeze(ctx, shop))))
+	got, err := l.PostEach(ctx, posts)
+	if check(t, err); !errors.Is(got[0].Err, ErrFrozen) || !got[1].Value.Repeat || !got[2].Value.Repeat || cold.reads.Load() > 0 {
+		t.Errorf("got %+v after %d reads of the bucket", got, cold.reads.Load())
+	}
+}
+
 func TestTheCheckAfterARecoveryMissesNoLostIDOfARetiredEntry(t *testing.T) {
 	a := &ageing{twoRanges: newTwoRanges(t)}
 	a.post(9)

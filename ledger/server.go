@@ -36,9 +36,9 @@ func (s Server) Serve(ctx context.Context, op *api.LedgerOp, id *api.RequestID, 
 	} else if books := op.GetWhole().GetBooks(); books != nil {
 		out.Reply = new(api.LedgerReply)
 		out.Reply.Books, err = s.books(ctx, books)
-	} else if op.GetWhole().GetFindRef() != nil {
+	} else if find := op.GetWhole().GetFindRef(); find != nil {
 		out.Reply = new(api.LedgerReply)
-		out.Reply.Found, err = s.findRef(ctx, op.Account)
+		out.Reply.Found, err = s.findRef(ctx, op.Account, find)
 	} else if retention := op.GetWhole().GetRetention(); retention != nil {
 		out.Reply = new(api.LedgerReply)
 		out.Reply.Retention, err = s.retention(ctx, retention)
@@ -131,6 +131,8 @@ func (s Server) whole(ctx context.Context, m Merchant, whole *api.LedgerCall, id
 		e, err := s.l.Lookup(ctx, m, string(call.Lookup))
 		reply.Entries = []*api.EntryLine{DatedEntry{Entry: e}.proto()}
 		return err
+	case *api.LedgerCall_Answered:
+		return s.l.checkAnswered(ctx, m, string(call.Answered))
 	case *api.LedgerCall_Find:
 		return s.l.find(ctx, m, call.Find, reply)
 	case *api.LedgerCall_Holds:

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/base/fanout"
 	"tallybrook.example/leasekeeper/internal/gateway/router"
 	"tallybrook.example/leasekeeper/internal/rules/account"
@@ -16,9 +18,11 @@ import (
 )
 
 const (
-	// maxBatchEntries and maxFailureBytes keep a response under the 4 MiB that gRPC's clients accept by default:
-	// 50,000 receipts of up to 24 bytes, and 10,000 errors.
+	// maxAnswersBytes is the most that gRPC's clients accept by default.
+	maxAnswersBytes = 4 << 20
+	// maxBatchEntries and maxFailureBytes keep a response under that: 50,000 receipts, and 10,000 errors with their names and tags.
 	maxBatchEntries, maxFailureBytes = 50_000, 256
+	receiptBytes, failureBytes       = 24, maxFailureBytes + 40
 	// paymentEntries is what a call counts as if its answer has a payment's legs, which usually take under 1 KB.
 	paymentEntries = 25
 	// holdEntries is the same for each hold that a call may list, which takes up to 150 bytes.
@@ -53,7 +57,8 @@ func (s *Service) Batch(ctx context.Context, req *api.LedgerBatch) (*api.LedgerA
 			left := time.Until(deadline)
 			timeout = left - min(left/4, longestMargin)
 		}
-		s.runBatch(ctx, req, timeout, func(i int, answer *api.BatchAnswer) { resp.Answers[i] = answer })
+		room := newAnswerRoom(req)
+		s.runBatch(ctx, req, timeout, func(i int, answer *api.BatchAnswer) { resp.Answers[i] = room.fit(answer) })
 		return resp, nil
 	})
 }
@@ -73,13 +78,55 @@ func checkBatch(req *api.LedgerBatch) error {
 }
 
 func entriesOf(call *api.BatchCall) int {
-	if call.GetPayment() != nil || call.GetReverse() != nil {
+	if showsPayment(call) {
 		return paymentEntries + len(call.GetReverse().GetTransfer().GetLegs())
 	}
 	if page := call.GetListHolds(); page != nil {
 		return max(1, holdEntries*int(min(page.Limit, ledger.MaxList)))
 	}
 	return max(1, len(call.GetPostAll().GetPostings())+len(call.GetTransfer().GetLegs())+len(call.GetCapture().GetTransfer().GetLegs()))
+}
+
+func showsPayment(call *api.BatchCall) bool {
+	return call.GetPayment() != nil || call.GetReverse() != nil
+}
+
+// answerRoom is what one response has for the answers that show payments, whose sizes their calls do not tell.
+type answerRoom struct {
+	mu    sync.Mutex
+	bytes int
+	used  bool
+}
+
+func newAnswerRoom(req *api.LedgerBatch) *answerRoom {
+	r := &answerRoom{bytes: maxAnswersBytes - failureBytes*len(req.Calls)}
+	for _, call := range req.Calls {
+		if !showsPayment(call) {
+			r.bytes -= receiptBytes * entriesOf(call)
+		}
+	}
+	return r
+}
+
+const noRoomForAnswer = "the answers of this batch have passed 4 MiB, so repeat the call in another"
+
+// fit returns answer, or an error that asks for a repeat. The first always fits, so repeating such calls comes to an end.
+func (r *answerRoom) fit(answer *api.BatchAnswer) *api.BatchAnswer {
+	if answer.GetPayment() == nil && answer.GetReverse() == nil {
+		return answer
+	}
+	size := answer.SizeVT()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case size <= r.bytes || !r.used:
+		r.bytes, r.used = r.bytes-size, true
+	case answer.GetReverse() != nil:
+		answer.Answer = failureOf(fmt.Errorf("%w: %s", client.ErrOutcomeUnknown, noRoomForAnswer))
+	default:
+		answer.Answer = failureOf(fmt.Errorf("%w: %s", client.ErrOverloaded, noRoomForAnswer))
+	}
+	return answer
 }
 
 // batchRun is one batch that has passed checkBatch.

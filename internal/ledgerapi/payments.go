@@ -2,12 +2,14 @@ package ledgerapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/ledger"
 )
 
@@ -18,7 +20,9 @@ func (s *Service) GetTransfer(ctx context.Context, req *api.GetTransferRequest) 
 		if err != nil {
 			return nil, err
 		}
-		if err := mayCall(ctx, api.Ledger_GetTransfer_FullMethodName, &api.GetTransferRequest{Merchant: Merchant(p.Home)}); err != nil {
+		if err := mayCall(ctx, api.Ledger_GetTransfer_FullMethodName, &api.GetTransferRequest{Merchant: Merchant(p.Home)}); err != nil && req.Ref != "" {
+			return nil, denial{errors.New(account.ForeignRef)}
+		} else if err != nil {
 			return nil, err
 		}
 		return payment(p), nil

@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -15,6 +18,7 @@ import (
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/ledgerapi"
 	"tallybrook.example/leasekeeper/internal/net/certs"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/internal/rules/auth"
 	"tallybrook.example/leasekeeper/ledger"
 )
@@ -53,6 +57,16 @@ func TestAPaymentIsShownAndReversedOnlyWithTheRightsToItsAccounts(t *testing.T) 
 			}
 		}
 	}
+	// A reference is easy to guess, and must not tell whose it is.
+	if err := second(ledgerOf(checkout).GetTransferByRef(ctx, "inbound")); strings.Contains(err.Error(), far.Region) {
+		t.Errorf("a foreign reference got %v", err)
+	}
+	anywhere := &api.LedgerCall{Call: &api.LedgerCall_FindRef{FindRef: &api.FindRefCall{Restricted: true, Prefixes: [][]byte{nil}}}}
+	lookup := &api.LedgerOp{Account: []byte(account.RefKey("inbound")), Call: &api.LedgerOp_Whole{Whole: anywhere}}
+	resp := value(api.NewKVClient(s.conn(checkout.Dialing, 0)).Do(ctx, &api.Request{Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Ledger{Ledger: lookup}}}}}))
+	if resp.Error.GetMessage() != account.ForeignRef || resp.Result != nil {
+		t.Errorf("the lookup of a foreign reference got %v", resp)
+	}
 
 	service, own := api.NewLedgerClient(s.conn(checkout.Dialing, 0)), ledgerapi.Merchant(shop)
 	back := &api.ReverseRequest{Merchant: own, Of: "outbound", Transfer: &api.LedgerTransferRequest{Id: "r"}}
@@ -61,7 +75,7 @@ func TestAPaymentIsShownAndReversedOnlyWithTheRightsToItsAccounts(t *testing.T) 
 		"by ID":        second(service.GetTransfer(ctx, &api.GetTransferRequest{Merchant: own, Id: "inbound"})),
 		"reversing":    second(service.Reverse(ctx, back)),
 	} {
-		if status.Code(err) != codes.PermissionDenied {
+		if status.Code(err) != codes.PermissionDenied || what == "by reference" && strings.Contains(err.Error(), far.Region) {
 			t.Errorf("in the service, %s got %v", what, err)
 		}
 	}
@@ -80,6 +94,29 @@ func TestAPaymentIsShownAndReversedOnlyWithTheRightsToItsAccounts(t *testing.T) 
 		}
 		return nil
 	})
+}
+
+func TestABatchOfLargePaymentsIsAnsweredWithinTheDefaultLimitOfGRPC(t *testing.T) {
+	t.Parallel()
+	s, ctx := newSecured(t), t.Context()
+	service := api.NewLedgerClient(s.conn(s.admin.Dialing, 0))
+	shop, buyer := &api.Merchant{Name: "east/acct_1/main"}, &api.Merchant{Name: "east/acct_2/main"}
+	for _, m := range []*api.Merchant{shop, buyer} {
+		value(service.OpenAccount(ctx, &api.OpenAccountRequest{Merchant: m, Currency: "EUR"}))
+	}
+	const dataBytes = 400_000
+	value(service.Transfer(ctx, &api.LedgerTransferRequest{Id: "sale", Data: make([]byte, dataBytes), Legs: []*api.Leg{{Merchant: buyer, Amount: -1}, {Merchant: shop, Amount: 1}}}))
+	var calls []*api.BatchCall
+	for range 15 {
+		calls = append(calls, &api.BatchCall{Call: &api.BatchCall_Payment{Payment: &api.GetTransferRequest{Merchant: shop, Id: "sale"}}})
+	}
+	for _, want := range []int{5, 0} {
+		answers := value(service.Batch(ctx, tagged(calls...), grpc.MaxCallRecvMsgSize(4<<20))).Answers
+		answers = slices.DeleteFunc(answers, func(a *api.BatchAnswer) bool { return len(a.GetPayment().GetData()) == dataBytes })
+		if calls = calls[:len(answers)]; len(calls) != want || want > 0 && answers[0].GetError().GetName() != "overloaded" {
+			t.Fatalf("%d calls are left to repeat, want %d: %v", len(calls), want, answers)
+		}
+	}
 }
 
 func TestOnlyAFeedThatAsksHasTheChangesThatMakeNoEntry(t *testing.T) {

@@ -148,6 +148,7 @@ func (g *Guard) CheckRequest(who *auth.Caller, req *api.Request) (deletes []keys
 	if err != nil {
 		return nil, g.refused(who, "request", err)
 	}
+	who.Narrow(batch.LedgerOpOf(req.Batch))
 	if g.recordRuleChange(who, req); len(deletes) == 0 || malformed(req) {
 		return nil, nil
 	}

@@ -92,6 +92,9 @@ func RefKey(ref string) string {
 	return RefKeys + hex.EncodeToString(sum[:])
 }
 
+// ForeignRef is all that a caller learns of a reference to an account that it may not read. References are easy to guess.
+const ForeignRef = "permission denied: the caller has no right to the account of the transfer that has this reference"
+
 func isRefKey(key []byte) bool {
 	hash, prefixed := bytes.CutPrefix(key, []byte(RefKeys))
 	return prefixed && len(hash) == 2*sha256.Size && isHex(hash)

@@ -73,7 +73,7 @@ func Writes(op *api.LedgerOp) bool {
 		return ChangesRules(call.Rules)
 	case *api.LedgerCall_Find, *api.LedgerCall_FindRef, *api.LedgerCall_Holds:
 		return false
-	case *api.LedgerCall_BalanceAt, *api.LedgerCall_State, *api.LedgerCall_Lookup, *api.LedgerCall_Older, *api.LedgerCall_Statement, *api.LedgerCall_Period:
+	case *api.LedgerCall_BalanceAt, *api.LedgerCall_State, *api.LedgerCall_Lookup, *api.LedgerCall_Answered, *api.LedgerCall_Older, *api.LedgerCall_Statement, *api.LedgerCall_Period:
 		return false
 	}
 	return op.GetBalance() == nil && op.GetEntries() == nil && op.GetArchived() == nil

@@ -65,7 +65,7 @@ func (c *Caller) mayCallLedger(op *api.LedgerOp) error {
 		return c.mayCallBooks(books)
 	}
 	if op.GetWhole().GetFindRef() != nil {
-		return nil // It tells only where to ask, which takes the right to that account.
+		return nil // See Narrow.
 	}
 	if op.GetWhole().GetRules().GetLowers() {
 		return c.mayLowerFloor(op.GetAccount())
@@ -90,6 +90,16 @@ func (c *Caller) mayCallLedger(op *api.LedgerOp) error {
 		return c.lacks(Write, fmt.Sprintf("the keys of %.200q", group))
 	}
 	return nil
+}
+
+// Narrow writes the caller's rights into op, if only the node that answers it can tell which account it is about. op may be nil.
+func (c *Caller) Narrow(op *api.LedgerOp) {
+	if find := op.GetWhole().GetFindRef(); find != nil && c.Rights != nil {
+		find.Restricted, find.Prefixes = true, nil
+		for _, g := range c.Rights.grants {
+			find.Prefixes = append(find.Prefixes, []byte(g.Prefix))
+		}
+	}
 }
 
 func (c *Caller) mayUseRetention() error {

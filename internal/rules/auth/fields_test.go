@@ -26,7 +26,7 @@ var (
 		"Condition.value", "Put.value", "Pair.value", "RequestID.nonce", "Posting.id", "Posting.data", "LookupRequest.id", "StatementRequest.after",
 		"StatementRequest.from_date", "StatementRequest.to_date", "OpenAccountRequest.currency",
 		"LedgerTransferRequest.id", "LedgerTransferRequest.data", "LedgerHoldRequest.id", "CaptureRequest.hold", "VoidRequest.hold",
-		"FindArchived.ids", "Post.id", "Post.data", "AccountHint.currency", "TransferCall.id", "TransferCall.data", "LedgerCall.void", "LedgerCall.open", "LedgerCall.lookup",
+		"FindArchived.ids", "Post.id", "Post.data", "AccountHint.currency", "TransferCall.id", "TransferCall.data", "LedgerCall.void", "LedgerCall.open", "LedgerCall.lookup", "LedgerCall.answered",
 		"LegOp.currency", "LegOp.hold", "LegOp.stopped",
 		"Posting.effective_date", "LedgerTransferRequest.effective_date", "BalanceRequest.at", "TrialBalanceRequest.at", "ClosePeriodRequest.date", "SetBooksRequest.zone",
 		"RulesCall.currency",
@@ -35,6 +35,8 @@ var (
 		"Post.adjusts", "HoldsCall.after", "AdjustHoldRequest.hold", "AdjustHoldRequest.id", "ListHoldsRequest.after",
 		// Anybody may take a reference that is free. The account to which one leads is checked once that is known.
 		"TransferTerms.refs", "LedgerTransferRequest.refs", "GetTransferRequest.ref",
+		// Narrow replaces these.
+		"FindRefCall.prefixes",
 		// Only an admin may send these.
 		"RetentionPolicy.prefix", "RetentionPolicy.cold",
 		// This only narrows a listing's prefix.
