@@ -17,13 +17,13 @@ const definition = protoLoader.loadSync(proto, { includeDirs, longs: String, def
 const Service = grpc.loadPackageDefinition(definition).leasekeeper.v1.Ledger;
 
 // These errors are recorded, so every copy of the call gets the same one.
-const finalErrors = new Set(['declined', 'conflict', 'closed', 'hold-ended', 'period-closed']);
+const finalErrors = new Set(['declined', 'conflict', 'closed', 'hold-ended', 'period-closed', 'exceeds-original']);
 // Repeating at once will not help with these. They speak only for one copy, and another may apply once the cause has gone.
-const refusals = new Set(['not-found', 'invalid', 'damaged', 'rewritten', 'keys-lost', 'no-account', 'not-empty', 'currency', 'denied']);
+const refusals = new Set(['not-found', 'invalid', 'damaged', 'rewritten', 'keys-lost', 'no-account', 'not-empty', 'currency', 'denied', 'frozen', 'cold-unavailable']);
 // A copy that got one of these has done nothing either.
 const passingErrors = new Set(['unavailable', 'overloaded', 'disk-full']);
 // No copy of these calls changes an account.
-const reads = new Set(['Balance', 'List', 'Lookup', 'Statement', 'GetAccount', 'ListAccounts', 'Reconcile', 'TrialBalance', 'TornTransfers']);
+const reads = new Set(['Balance', 'List', 'Lookup', 'Statement', 'GetTransfer', 'ListHolds', 'GetAccount', 'ListAccounts', 'Reconcile', 'TrialBalance', 'TornTransfers']);
 // At most this many copies of a call are in flight, so that a slow cluster is not swamped.
 const maxCopies = 3;
 // The budget for copies starts at its most. Each answer adds a tenth of a copy, and each second a few, with which to find a live node.
@@ -71,6 +71,11 @@ const message = (fields) => (name, value) => {
   return Object.fromEntries(Object.entries(fields).map(([key, check]) => [key, check(`${name}.${key}`, value[key])]));
 };
 
+const flag = (name, value) => (typeof value === 'boolean' ? value : refuse(name, value, 'true or false'));
+const texts = (name, value) => (value?.constructor === Object
+  ? Object.fromEntries(Object.entries(value).map(([key, one]) => [text(name, key), text(`${name}.${key}`, one)]))
+  : refuse(name, value, 'an object of strings'));
+
 // A merchant from a response has numberIsZero too.
 const merchantFields = message({ region: text, number: uint32, numberIsZero: () => undefined, name: optional(text) });
 const merchantByName = message({ name: text });
@@ -80,14 +85,15 @@ const merchant = (name, value) => {
   const fields = merchantFields(name, value);
   return { ...fields, numberIsZero: fields.number === 0 };
 };
-const posting = message({ id: text, amount: integer, data: optional(bytes), floor: optional(integer), unixMilli: optional(integer) });
+const posting = message({ id: text, amount: integer, data: optional(bytes), floor: optional(integer), unixMilli: optional(integer), effectiveDate: optional(text) });
 const leg = message({ merchant, amount: integer, floor: optional(integer) });
-const transfer = message({ id: text, legs: repeated(leg), data: optional(bytes) });
+const transferFields = { id: text, data: optional(bytes), effectiveDate: optional(text), refs: optional(repeated(text)), metadata: optional(texts) };
+const transfer = message({ ...transferFields, legs: repeated(leg) });
 // Each of these returns a request that is encoded exactly as it was given, or throws.
 const requests = {
   Post: message({ merchant, posting }),
   PostAll: message({ merchant, postings: repeated(posting) }),
-  Balance: message({ merchant }),
+  Balance: message({ merchant, at: optional(text) }),
   List: message({ merchant, limit: uint32 }),
   Lookup: message({ merchant, id: text }),
   Statement: message({
@@ -96,14 +102,18 @@ const requests = {
   }),
   Transfer: transfer,
   Hold: message({ merchant, id: text, amount: integer, forMillis: integer, floor: optional(integer) }),
-  Capture: message({ merchant, hold: text, transfer }),
+  AdjustHold: message({ merchant, hold: text, id: text, amount: optional(integer), forMillis: optional(integer), floor: optional(integer) }),
+  ListHolds: message({ merchant, after: optional(bytes), limit: uint32 }),
+  Capture: message({ merchant, hold: text, transfer, keepOpen: optional(flag) }),
+  GetTransfer: message({ merchant: optional(merchant), id: optional(text), ref: optional(text) }),
+  Reverse: message({ merchant, of: text, transfer: message({ ...transferFields, legs: optional(repeated(leg)) }) }),
   Void: message({ merchant, hold: text }),
-  OpenAccount: message({ merchant, currency: text }),
+  OpenAccount: message({ merchant, currency: text, floor: optional(integer) }),
   CloseAccount: message({ merchant }),
   GetAccount: message({ merchant }),
   ListAccounts: message({ prefix: optional(text), after: optional(bytes), limit: uint32 }),
   Reconcile: message({ merchant }),
-  TrialBalance: message({ prefix: optional(text) }),
+  TrialBalance: message({ prefix: optional(text), at: optional(text) }),
   TornTransfers: message({}),
 };
 
@@ -155,12 +165,13 @@ class Ledger {
   async transfer(transfer) { return (await this.call('Transfer', transfer)).receipts; }
   hold(merchant, hold) { return this.call('Hold', { ...hold, merchant }); }
   async capture(merchant, hold, transfer) { return (await this.call('Capture', { merchant, hold, transfer })).receipts; }
+  async reverse(merchant, of, transfer) { return (await this.call('Reverse', { merchant, of, transfer })).receipts; }
   void(merchant, hold) { return this.call('Void', { merchant, hold }); }
   lookup(merchant, id) { return this.call('Lookup', { merchant, id }); }
   list(merchant, limit) { return this.call('List', { merchant, limit }); }
   async balance(merchant) { return BigInt((await this.call('Balance', { merchant })).balance); }
 
-  // call makes any call of ledger.proto but Feed. Give a long one, such as PostAll, a longer hedgeMs.
+  // call makes any call in requests. Give a long one, such as PostAll, a longer hedgeMs.
   async call(method, given, options = {}) {
     const request = requests[method](method, given);
     const size = Service.service[method].requestSerialize(request).length;

@@ -72,6 +72,9 @@ for (const [method, request, slow, quick, want, slowMs = 600] of [
   ['Transfer', payment, 'outcome-unknown', 'currency', 'outcome-unknown'],
   ['Transfer', payment, 'unavailable', 'currency', 'currency'],
   ['Transfer', payment, undefined, 'declined', 'declined', 60000],
+  ['Transfer', { ...payment, refs: ['psp:1'], metadata: { order: '1' } }, 'frozen', 'frozen', 'frozen'],
+  ['Reverse', { merchant: { name: 'east/acct_1/main' }, of: 'pay', transfer: { id: 'back' } }, undefined, 'exceeds-original', 'exceeds-original', 60000],
+  ['GetTransfer', { ref: 'psp:1' }, undefined, 'cold-unavailable', 'cold-unavailable', 60000],
   ['CloseAccount', { merchant: shop }, undefined, 'not-empty', undefined],
   ['GetAccount', { merchant: shop }, undefined, 'no-account', 'no-account', 60000],
 ]) {

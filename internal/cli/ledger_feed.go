@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"time"
 
@@ -53,7 +54,7 @@ transfer or none.` + feedHelp,
 			return err
 		}
 		f := ledgerFeed{
-			conn: &ledgerConn{cluster: cluster, pool: rpc.NewPool(security)}, out: newFeedPrinter(cmd), printed: map[string]printedEntry{},
+			conn: &ledgerConn{cluster: cluster, pool: rpc.NewPool(security)}, out: newFeedPrinter(cmd), printed: map[string]printedEntry{}, told: map[toldEvent]int64{},
 			request: &api.LedgerFeedRequest{
 				Events: *events, Prefix: prefix(), Cursor: opts.Cursor, Shard: uint32(opts.Shard), Shards: uint32(opts.Shards), MaxLagMillis: uint32(min(opts.MaxLag, time.Hour).Milliseconds()),
 			},
@@ -87,6 +88,13 @@ type ledgerFeed struct {
 	request *api.LedgerFeedRequest
 	// printed has the last entry of each account that has had one lately, since the next node repeats some.
 	printed map[string]printedEntry
+	// told has the commit times of the latest events, likewise.
+	told map[toldEvent]int64
+}
+
+type toldEvent struct {
+	account, kind, id string
+	revision          int64
 }
 
 type printedEntry struct{ seq, commitTime int64 }
@@ -146,6 +154,11 @@ func (f *ledgerFeed) print(resp *api.LedgerFeedResponse) error {
 		f.out.cmd.PrintErrln(safeLines(problem))
 	}
 	for _, e := range resp.Events {
+		event := toldEvent{string(accountName(e.Merchant)), e.Kind, e.Id, e.Revision}
+		if _, repeated := f.told[event]; repeated {
+			continue
+		}
+		f.told[event] = e.CommitTime
 		line := eventLine{accountName(e.Merchant), e.Kind, blob(e.Id), e.Held, expiryOf(e.ExpiresUnixMilli), e.Currency, e.Revision, e.CommitTime}
 		if err := f.out.print(line); err != nil {
 			return err
@@ -169,11 +182,9 @@ func (f *ledgerFeed) print(resp *api.LedgerFeedResponse) error {
 	f.request.Cursor = mark.Cursor
 	// A transfer's leg can be repeated for as long after its commit as it took to resolve.
 	const longestUsualResolution = 5 * time.Second
-	for account, last := range f.printed {
-		if last.commitTime < mark.Time-longestUsualResolution.Microseconds() {
-			delete(f.printed, account)
-		}
-	}
+	settled := mark.Time - longestUsualResolution.Microseconds()
+	maps.DeleteFunc(f.printed, func(_ string, last printedEntry) bool { return last.commitTime < settled })
+	maps.DeleteFunc(f.told, func(_ toldEvent, commitTime int64) bool { return commitTime < settled })
 	return f.out.mark(mark.Cursor, mark.Time, mark.UnixMilli)
 }
 
