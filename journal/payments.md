@@ -32,6 +32,9 @@ Both are *claims*: an ordinary part that puts one key, on condition that it is u
 | A reversal with no legs | What is left | Its content would depend on when it came |
 | | **The whole original** | After a partial refund it is refused, and the error says what is left |
 
+The lookup of a reference first told any Go client the account and the ID, on the ground that using them takes a right. But references such as `order:1001` are easy to guess, so one tenant could list another's accounts.
+The guard now writes the caller's prefixes into the call, and the node that reads the key refuses a link outside them. That node has no guard, so this refusal is not in the audit log. The service's is.
+
 A refused claim stays refused, so it is recorded as a closed account is, and leaves the ID free. That showed an older gap: a freeze could hide such a recorded answer from a repeat.
 
 ## Holds that change

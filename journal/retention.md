@@ -39,6 +39,7 @@ A directory that each node has on its own disk passes a read back, and then has 
 
 Two paths did. A repeat of a leg read its entry, to tell it from a post with the same digest. The index now says whether any retired post looks like a leg.
 And the first post after a restore audits an archived account, which would have read terabytes. The index now has the balance, the fingerprint and the sum of the receipts of what it covers, and that audit starts from there.
+A review found a third: a batch in which a freeze had refused one post looked the others' IDs up with their entries. It now reads only the records.
 
 One path is left. After a recovery or a restore, an archived ID's record is believed only if its entry agrees, since it may be a late copy from a lost history. Such a repeat reads one block, or gets `cold-unavailable`.
 
@@ -50,6 +51,13 @@ A recovery can take the group back to before it got its pointers, while the arch
 A spare from a lost history is right about the entry that was sought, and a page then ran on into entries that were lost. A read now stays within the stretch that left the group under one check. 2,500 seeds then passed.
 
 Of nine planted bugs, the tests caught seven. One of the others showed that a read after writing the spare was needless, and it was deleted. The other, reading past the end of a shelf, got a test of its own.
+
+A model that had not written it then tried real processes, once each, on an account with 40 to 108 MB of entries. Statements and repeats were right in every case, and `reconcile` found no damage:
+
+- `recover` from two nodes that had missed an export, and `lost restore` of a group from before an export beside an archive from after it.
+- `restore --at` before an export, after which both clusters retired to one directory.
+- A feed and a continuous backup through an export, while the account's ranges were split and merged 18 times each.
+- An archive that 0.4 began, that 0.5 added to before and after finalizing, and that 0.4 read in between.
 
 ## Speed and size
 

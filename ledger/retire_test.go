@@ -226,6 +226,34 @@ func TestRepeatsBesideARefusedPostOfTheirBatchReadNothingFromTheBucket(t *testin
 	}
 }
 
+// The Archive of release 0.1 was stopped after each of its writes in turn.
+func TestALedgerOfFormat1RetiresWhole(t *testing.T) {
+	for writes := range archiveWrites + 1 {
+		for _, archivesFirst := range []bool{false, true} {
+			kv, cold, ctx := newOneRange(t).kv, new(coldMemory), t.Context()
+			putKeys(t, kv, storedKeys(t, fmt.Sprint("archive-write-", writes)))
+			l := hasty(kv)
+			l.cold, l.support = cold, supporting(typed)
+			for count := int64(5); count <= 11; count += 3 {
+				if fill(t, l, count); archivesFirst {
+					archiveAll(t, l)
+				}
+				parcel, err := NewServer(l).Pack(ctx, shop, time.Now().AddDate(1, 0, 0), cold)
+				check(t, err)
+				if committed, err := parcel.Commit(ctx); err != nil || !committed {
+					t.Fatalf("after %d writes, retiring %d entries gave %v, %v", writes, count, committed, err)
+				}
+				wantEntriesAfter(t, l, 5, count)
+				check(t, errorOf(l.audit(ctx, shop, nil, l.checkIDs)))
+				// The copies of an Archive that was stopped may stay, since the group does not know of them.
+				if left, err := kv.Scan(ctx, shop.keys().entries(archiveEntries, 1, maxSeq), client.ScanOptions{}); err != nil || len(left.KeyValues) > 0 && writes == archiveWrites {
+					t.Errorf("the archive keeps %v, %v", left.KeyValues, err)
+				}
+			}
+		}
+	}
+}
+
 func TestTheCheckAfterARecoveryMissesNoLostIDOfARetiredEntry(t *testing.T) {
 	a := &ageing{twoRanges: newTwoRanges(t)}
 	a.post(9)
