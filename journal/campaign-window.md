@@ -61,6 +61,9 @@ The spacing of frames made no difference here, but it is meant for loads that th
 
 Six runs cannot show a small loss, and the four were not tried together without the fifth on that machine.
 
+**The case still does not pass reliably on two cores.** With the deletions it ran three times, with 45 s watched, on a Xeon machine where other jobs also took those cores at times. The fewest leased were 88, 40 and 0%.
+The first two failed no request, with worst waits of 1.9 and 1.5 s. The third, whose cores were 100% busy before the cut, failed 14,597. No build with the four rules ran beside them. Earlier that day, one such build kept 96% and the build before the window 63%.
+
 ## What this does not cure
 
 - **Turns that are 400 ms apart.** In the simulation, four seeds of six still leave a range without a lease for the 20 s that are watched, and one more for 13 s. A round trip then takes longer than any promise lasts, so even a leader that has won cannot serve.

@@ -66,6 +66,6 @@ Our wrong guess was that the eighteen messages were the cost. It is the visits, 
 ## The decision
 
 With the library, the same benchmark took [about 200 µs where ours took 100](own-raft.md#what-it-gains), and made 175 more allocations. Putting it back would add that 100 µs to today's 45, and bring back a slow path that lateness selects.
-Fenced commits and the mending of lost elections are now built into our Raft, and it is 7% of what remains. The purpose of the test has also been met in another way: [a region's return on two full cores](campaign-window.md) no longer collapses.
+Fenced commits and the mending of lost elections are now built into our Raft, and it is 7% of what remains. [A region's return on two full cores](campaign-window.md) now seldom collapses, which was the test's purpose, though it still loses leases for a moment.
 
 So it stays. The targets of 26 µs for a takeover and 80 for a return cannot be reached while each range holds its own election, and we have stopped working towards them.
