@@ -116,3 +116,5 @@ A floor that falls to 60 ms only while two thirds of a node's peers have been st
 - The simulation's random faults caught a missing fence in 4 of 150 seeds, and **never caught a fence that a later leader ignores**. Failures seldom have a candidate win while the holder still serves.
   So `TestNoCoupOverlapsAWorkingHolder` has replicas stand with no cause, one after another, against a holder that hears nothing. It catches each of seven bugs planted in the real code.
 - A voter that dates an answer just after its own start is caught only by the model.
+- The simulation's writes are too small for a follower to fall into arrears, and its coups meet no split or merge. [This patch](attempts/deep-arrears-and-coups.patch) has followers apply in small parts and only a third of the time, and starts coups just after each kind of change.
+  With its arrears alone 300 seeds passed, and with the coups too 276, which had 8,415 splits and 5,097 merges. No bug was planted for it.
