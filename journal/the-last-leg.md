@@ -47,7 +47,7 @@ An entry is dear in a quiet range, and there it has nothing to share with. What 
 A leg that is asked only once all the others have voted yes decides the transfer by its own vote. So its holder judges and posts it in one entry. That leg is never open, and needs no outline, escrow or watching.
 If there is one other leg, it is then the last to commit, and its record is deleted by the same entry.
 
-Both are schedules that the protocol already allowed: a vote that is followed at once by its commit, and a commit by its forgetting. So the poll, recovery, backups and adoption are unchanged.
+Both look like schedules that the protocol already allowed: a vote that is followed at once by its commit, and a commit by its forgetting. So backups and adoption are unchanged. [Recovery is not](#a-recovery-can-revive-a-last-leg).
 
 The price is a third commit in a row, or about 33 ms. The driver pays it in three cases:
 
@@ -63,7 +63,26 @@ A lone transfer within a region still takes two commits, and four to six entries
 The feed now reports only the deletion.
 
 `TestModelOfLegs` now has clocks that differ by account, a midnight between accounts, references, and drivers that each choose their own last leg. It checks that every leg commits at the latest vote's time and day,
-and that no record is forgotten below a commit. It catches the nine bugs that were planted for this. It still has no recoveries, which only the simulation and the fault tests bring to a last leg.
+and that no record is forgotten below a commit. It catches the nine bugs that were planted for this.
+
+## A recovery can revive a last leg
+
+We first thought that recovery needed no change. But an ordinary commit is logged only once every vote has committed, and a last leg's is logged with its own vote. Suppose that its holder is cut off just then, the next holder votes no,
+and the other legs abort. If `recover` later rebuilds the range from the first holder, it applies that entry, and the leg is posted. A plain yes would only have come back fenced.
+
+`TestModelOfLegsWithARecovery` showed at its 65th seed that the ranges which were not rebuilt then posted a transfer whose caller had been told no. It also found two of them committing at different times, which a revived plain yes could always cause.
+
+| Option | Verdict |
+|---|---|
+| Log the vote and the commit apart again | It rules the case out, and gives up the whole gain |
+| A recovery stops before a last leg that is not known to have committed | It would drop acknowledged writes that the survivors have, in nearly every recovery under load. Not built |
+| Never follow a last leg in a rebuilt range | Most such legs are sound, so nearly every recovery would tear the transfers that were under way. Not built |
+| **Follow it only once all the other parts are fenced, and if none was aborted** | Built |
+
+For that, the record notes that its vote decided, and after a recovery its answer says `revived`. A no counts toward settling only as the answer to a fence, and the time and day come from a part that has committed.
+A refused transfer is reported only once its other legs have been aborted, which is one commit later. The model then passed 2,000 seeds, with 282 revived legs.
+
+**What is left.** If the other legs were aborted, the rebuilt account keeps a leg of a transfer that did not happen, as it would keep a post that was later declined. Only `reconcile --all` and the totals show it, and the operator must settle it.
 
 ## What each change gained
 

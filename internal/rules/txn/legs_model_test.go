@@ -17,6 +17,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/gateway/transact"
 	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
@@ -72,6 +73,11 @@ type legsModel struct {
 
 	// histories has what each transaction's parts have logged.
 	histories map[txn.ID]*partsHistory
+
+	// recovers means that the first range may be rebuilt from survivor. It then has an epoch, and its legs are not judged.
+	recovers bool
+	survivor *legsModel
+	epoch    ranges.RecoveryEpoch
 
 	voted, last, together int
 }
@@ -193,7 +199,7 @@ func (m *legsModel) step(req *api.Request) *api.Response {
 		m.unixMilli += dayMillis
 	}
 	_, table := m.enter(step.Group)
-	d, err := table.Decide(id, step, txn.Holder{Time: now, Now: m.unixMilli, Span: m.span}, m)
+	d, err := table.Decide(id, step, txn.Holder{Time: now, Now: m.unixMilli, Span: m.span, Epoch: m.epochOf(step.Group)}, m)
 	if check(err); d.Vote == nil {
 		return nil
 	}
@@ -213,7 +219,7 @@ func (m *legsModel) step(req *api.Request) *api.Response {
 		m.memory[m.stepping] = txn.Memory{Found: true, Digest: step.Digest, Vote: d.Vote}
 		m.together += min(len(d.Vote.Together), 1)
 	}
-	return &api.Response{Vote: d.Vote, Timestamp: int64(now)}
+	return &api.Response{Vote: d.Vote, Timestamp: int64(now), RecoveryEpoch: uint64(m.epochOf(step.Group))}
 }
 
 func (m *legsModel) save(r *txn.Record, now clock.Timestamp) {
@@ -230,21 +236,29 @@ func (m *legsModel) save(r *txn.Record, now clock.Timestamp) {
 	if m.parts[m.stepping] = r.Encode(); r.Open() {
 		return
 	}
-	m.voted++
+	if m.voted++; m.epochOf(r.Group) != 0 {
+		return
+	} else if m.epoch != 0 {
+		// A vote may have been lost or brought back, so only the other ranges' commits can be compared.
+		if h.committed = cmp.Or(h.committed, r); m.epochOf(h.committed.Group) != 0 {
+			h.committed = r
+		}
+		h.voted, h.day = h.committed.Time, h.committed.Day
+	}
 	if h.resolved, h.committed = max(h.resolved, now), cmp.Or(h.committed, r); r.Time != h.voted || r.Time != h.committed.Time || r.Day != h.day {
 		m.fail("a leg has committed at %d on day %d, and the first at %d. The latest vote was at %d, and for day %d", r.Time, r.Day, h.committed.Time, h.voted, h.day)
 	}
 }
 
 func (m *legsModel) drop(r *txn.Record, now clock.Timestamp) {
-	if delete(m.parts, string(r.Group)+r.ID.String()); r.Open() {
+	if delete(m.parts, string(r.Group)+r.ID.String()); r.Open() || m.histories[r.ID] == nil {
 		return
 	}
-	if resolved := m.histories[r.ID].resolved; now <= resolved {
+	if resolved := m.histories[r.ID].resolved; now <= resolved && m.epoch == 0 {
 		m.fail("a part was forgotten at %d, and another committed at %d", now, resolved)
 	}
 	for name, data := range m.parts {
-		if other, _ := txn.DecodeRecord(data); other.Open() && other.ID == r.ID {
+		if other, _ := txn.DecodeRecord(data); other.Open() && other.ID == r.ID && m.epochOf(other.Group) == 0 && m.epochOf(r.Group) == 0 {
 			m.fail("a part was forgotten while %s is open", name)
 		}
 	}
@@ -274,6 +288,9 @@ func (m *legsModel) newDriver() *transact.Driver {
 		},
 		Now: func() clock.Wall { return clock.Wall(modelUnixMilli * time.Millisecond) }, Logger: slog.New(slog.DiscardHandler),
 	})
+	if m.epoch != 0 && m.random.IntN(3) > 0 {
+		d.LearnEpoch(ranges.EpochSpan{Space: api.Space_SPACE_USER, Span: rebuiltSpan, Epoch: m.epoch})
+	}
 	m.drivers = append(m.drivers, d)
 	return d
 }
@@ -316,6 +333,7 @@ func (m *legsModel) attempt(c *legsCall) {
 			c.results = resp.Result.Results[0].Transaction
 		case resp.Error == nil, code == api.Code_CODE_ABORTED:
 			c.denied = true
+		case code == api.Code_CODE_ID_TOO_OLD && m.epoch != 0:
 		case code != api.Code_CODE_OUTCOME_UNKNOWN && code != api.Code_CODE_UNAVAILABLE:
 			m.fail("call %s got %v", c.name, resp.Error)
 		}
@@ -338,6 +356,7 @@ func (m *legsModel) deliver(reliable bool) {
 		msg.done(&api.Response{Error: &api.Error{Code: api.Code_CODE_OUTCOME_UNKNOWN}})
 	case msg.resp != nil:
 		msg.done(msg.resp)
+	case !reliable && m.mayCutOff(msg):
 	default:
 		if msg.resp = m.step(msg.req); msg.done != nil {
 			m.inFlight = append(m.inFlight, msg)
@@ -374,6 +393,8 @@ func (m *legsModel) walk() error {
 			m.flush()
 		case n < 28:
 			m.attempt(m.calls[m.random.IntN(len(m.calls))])
+		case n < 31 && m.recovers:
+			m.rebuild()
 		case len(m.inFlight) > 0:
 			m.deliver(false)
 		}
@@ -399,9 +420,13 @@ func (m *legsModel) walk() error {
 func (m *legsModel) judge() {
 	captured, used := map[string]bool{}, map[string]bool{}
 	for _, c := range m.calls {
-		posted := 0
+		posted, legs := 0, 0
 		for i, part := range batch.TransactionOf(c.req.Batch).Parts[:len(c.amounts)] {
 			group := string(batch.LegOf(part).Account)
+			if m.epochOf([]byte(group)) != 0 {
+				continue
+			}
+			legs++
 			for key, record := range m.keys {
 				seq, isEntry := strings.CutPrefix(key, keyOf(group, account.Entries))
 				if !isEntry || !bytes.HasSuffix(record.Value, []byte(c.id+c.name)) {
@@ -419,13 +444,13 @@ func (m *legsModel) judge() {
 				}
 			}
 		}
-		if posted != 0 && (posted != len(c.amounts) || c.denied) || posted == 0 && c.results != nil {
-			m.fail("call %s has %d of its %d legs, and was told that it had no effect: %v; that it had committed: %v", c.name, posted, len(c.amounts), c.denied, c.results != nil)
+		if posted != 0 && (posted != legs || c.denied) || posted == 0 && c.results != nil {
+			m.fail("call %s has %d of its %d legs, and was told that it had no effect: %v; that it had committed: %v", c.name, posted, legs, c.denied, c.results != nil)
 		}
-		if c.claim != "" && m.keys[c.claim].Exists() != (posted > 0) {
+		if c.claim != "" && m.epochOf([]byte(c.claim)) == 0 && m.keys[c.claim].Exists() != (posted > 0) {
 			m.fail("call %s has %d legs, and its reference is %q", c.name, posted, m.keys[c.claim].Value)
 		}
-		if posted > 0 && c.payer != "" {
+		if posted > 0 && c.payer != "" && m.epochOf([]byte(c.payer)) == 0 {
 			if captured[c.payer] {
 				m.fail("the hold of %s has paid twice", c.payer)
 			}
@@ -433,7 +458,7 @@ func (m *legsModel) judge() {
 		}
 	}
 	for _, d := range m.drivers {
-		if d.Counters().Torn > 0 {
+		if d.Counters().Torn > 0 && m.epoch == 0 {
 			m.fail("a driver has reported a torn transaction")
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -70,6 +72,10 @@ func (t *Table) Decide(id ID, step *api.Step, h Holder, data Data) (d Decision, 
 	} else if d, err = t.decide(id, step, h, data); d.Vote == nil {
 		return d, err
 	}
+	if r := t.Find(step.Group, id); r != nil && r.Decided && r.Epoch != h.Epoch && d.Vote.Standing == Committed {
+		d.Vote = proto.CloneOf(d.Vote)
+		d.Vote.Revived = true
+	}
 	if step.Last && step.Verb == api.Verb_VERB_COMMIT {
 		if d.Forget = d.Save != nil && !d.Save.Open(); !d.Forget {
 			t.forget(step.Group, id[:], &d) // An earlier step may have committed it.
@@ -117,6 +123,7 @@ func (t *Table) decide(id ID, step *api.Step, h Holder, data Data) (Decision, er
 	d, err := s.prepare(t.OpenIn(step.Group))
 	if d.Save != nil && step.Last {
 		// This is what the driver would ask next, so the part need never be open.
+		d.Save.Decided = true
 		return s.commit(d.Save, max(clock.Timestamp(s.CommitTime), d.Save.Time), max(s.CommitDay, d.Save.Day))
 	}
 	return d, err
