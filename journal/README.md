@@ -205,6 +205,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [independent-check](independent-check.md) | Checking the promises again, with a separately written client and checker |
 | [outside-check](outside-check.md) | The same for transfers, holds, feeds, restores and upgrades, which found three wrong answers, and a second check after their fixes |
 | [record-of-the-new-core](record-of-the-new-core.md) | The same for our own Raft, short promises and half-upgraded clusters, and a review that found a lost write |
+| [record-of-fenced-commits](record-of-fenced-commits.md) | The same for fenced commits, moves that keep serving, merges, retention and the new payments, and a planted bug that it missed |
 | [planted-bugs](planted-bugs.md) | Safety rules removed one at a time, and which check noticed |
 | [stored-releases](stored-releases.md) | The stored clusters of 0.3 and 0.4, and an attempt to break `--migrate` |
 | [checking-ledger-answers](checking-ledger-answers.md) | Checking every answer of the ledger workload |
