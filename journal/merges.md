@@ -57,7 +57,7 @@ A merge ends the lease, as a recovery epoch does. That one step waits for the en
 
 ## What else had assumed that ranges never merge
 
-- A continuous backup gave a deleted span only to the piece that had its start, and a shard of a restore read only the blocks of its own keys. **Deleted keys would have come back.** Blocks now say how far their spans reach.
+- A continuous backup gave a deleted span only to the piece that had its start, and a shard of a restore read only the blocks of its own keys. **Deleted keys would have come back.** Blocks now say how far their spans reach. The command of 0.4 may go on saving the log after the upgrade, so a shard reads its segments from their start.
 - The directory files a range under its end. A merged range deletes the entries inside it, and a read skips any that a late publication has put back.
 - A backup's cut fails if a range was sealed before it and is merged after it. Under steady merging every cut would, so a node seals nothing for 10 s after a hold.
 - `status`, `range list` and the console counted a range for as long as any node had a replica of it.

@@ -2,8 +2,10 @@ package backuplog
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"os"
 	"runtime"
@@ -189,11 +191,22 @@ func TestADeletedSpanIsReadByWhoeverHasAnyOfItsKeys(t *testing.T) {
 	}
 	segment, err := Encode(Header{Place: place}, records)
 	check(t, err)
-	for first, want := range map[int][]string{399: {"001", key(399)}, 400: {key(400)}} {
-		if got, err := readBack(t, t.TempDir(), segment, keys.Prefix(fmt.Append(nil, first))); err != nil || !slices.Equal(got, want) {
-			t.Errorf("from key %d it read %d keys: %v", first, len(got), err)
+	for writer, segment := range map[string][]byte{"this release": segment, "release 0.4": withoutReaches(segment)} {
+		for first, want := range map[int][]string{399: {"001", key(399)}, 400: {key(400)}} {
+			if got, err := readBack(t, t.TempDir(), segment, keys.Prefix(fmt.Append(nil, first))); err != nil || !slices.Equal(got, want) {
+				t.Errorf("in a segment of %s, from key %d it read %d keys: %v", writer, first, len(got), err)
+			}
 		}
 	}
+}
+
+// withoutReaches returns the segment with those fields of its header under names that no reader knows.
+func withoutReaches(segment []byte) []byte {
+	old := bytes.Clone(segment)
+	header := old[prefixBytes:][:binary.BigEndian.Uint32(old[len(magic):])]
+	copy(header, bytes.ReplaceAll(header, []byte(`"reach`), []byte(`"other`)))
+	binary.BigEndian.PutUint32(old[len(magic)+4:], crc32.Checksum(header, castagnoli))
+	return old
 }
 
 func TestNoDamageToASegmentGoesUnnoticed(t *testing.T) {

@@ -78,6 +78,8 @@ type Header struct {
 	Blocks   []Block `json:"blocks,omitempty"`
 	// Revoked is how many certificates the backup has listed as revoked, so that the loss of their list shows.
 	Revoked int64 `json:"revoked,omitempty"`
+	// Reaches means that each block has its Reach. The command of release 0.4 notes none, even once ranges merge.
+	Reaches bool `json:"reaches,omitempty"`
 
 	// blocksAt is the offset of the first block.
 	blocksAt int64
@@ -93,7 +95,11 @@ type Block struct {
 	Reach *keys.Span `json:"reach,omitempty"`
 }
 
-func (b Block) overlaps(span keys.Span) bool {
+// overlaps reports whether one of the segment's blocks may have a record about a key in span.
+func (h *Header) overlaps(b Block, span keys.Span) bool {
+	if !h.Reaches {
+		return span.Overlaps(keys.Span{Start: b.FirstKey})
+	}
 	return span.Overlaps(keys.Span{Start: b.FirstKey, End: keys.Next(b.LastKey)}) || b.Reach != nil && span.Overlaps(*b.Reach)
 }
 
@@ -125,6 +131,7 @@ func Encode(h Header, records []Record) ([]byte, error) {
 		h.Blocks = append(h.Blocks, Block{records[first].Key, r.Key, int64(len(body) - start), crc32.Checksum(body[start:], castagnoli), reachOf(records[first : i+1])})
 		plain, first = plain[:0], i+1
 	}
+	h.Reaches = true
 	header, err := json.Marshal(h)
 	prefix := binary.BigEndian.AppendUint32([]byte(magic), uint32(len(header)))
 	return slices.Concat(binary.BigEndian.AppendUint32(prefix, crc32.Checksum(header, castagnoli)), header, body), err
@@ -182,10 +189,10 @@ func decodeHeader(readFirst func(length int64) ([]byte, error)) (*Header, error)
 // Read shows visit the segment's records that overlap span. Each lasts until visit returns.
 func (h *Header) Read(ctx context.Context, folder objects.Store, span keys.Span, visit func(Record) error) error {
 	wanted, offset, length := h.Blocks, h.blocksAt, int64(0)
-	for ; len(wanted) > 0 && !wanted[0].overlaps(span); wanted = wanted[1:] {
+	for ; len(wanted) > 0 && !h.overlaps(wanted[0], span); wanted = wanted[1:] {
 		offset += wanted[0].Bytes
 	}
-	for len(wanted) > 0 && !wanted[len(wanted)-1].overlaps(span) {
+	for len(wanted) > 0 && !h.overlaps(wanted[len(wanted)-1], span) {
 		wanted = wanted[:len(wanted)-1]
 	}
 	for _, b := range wanted {
