@@ -25,7 +25,9 @@ func TestSystemRangesComeFirstInAStorm(t *testing.T) {
 	// Leases are seen by polling, so this much either way shows no order.
 	const resolution = 100 * time.Millisecond
 
-	c := newCluster(t)
+	// Every range serves as soon as the holder's promises have run out. With distances, that is later for one
+	// whose voters are farther away, by up to a round trip, and whatever its place in the storm.
+	c := newClusterWith(t, lab.Options{Nodes: nodes, Ranges: *userRanges, RTT: new(lab.RTT)})
 	before := c.settle(t)
 	victim := before.Busiest(c.IDs())
 	defer must(drill.HogCPU(c.ctx))(t)()
