@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -176,56 +177,78 @@ func (s market) step(m Merchant, call func(l *Ledger, stop func()) error) *stepp
 // step, since the store's own model shows that it is atomic.
 func TestExactlyOneOfCaptureVoidAndExpiryWins(t *testing.T) {
 	t.Parallel()
-	s, ctx := newMarket(t), t.Context()
-	l, wins := s.ledger(nil), map[HoldState]int{}
-	for number, untried := uint32(100), [][]int{nil}; len(untried) > 0; number++ {
-		schedule, m := untried[len(untried)-1], Merchant{"west", number}
-		untried = untried[:len(untried)-1]
-		check(t, errors.Join(errorOf(l.Open(ctx, m, "EUR")), errorOf(l.Post(ctx, m, Posting{ID: "in", Amount: 10})), errorOf(l.Hold(ctx, m, order("a", 10)))))
-		calls := []*stepper{
-			s.step(m, func(l *Ledger, _ func()) error {
-				return errorOf(l.Capture(ctx, m, "a", Transfer{ID: m.Name(), Legs: []Leg{{m, -7, nil}, {shop, 7, nil}}}))
-			}),
-			s.step(m, func(l *Ledger, _ func()) error { return l.Void(ctx, m, "a") }),
-			s.step(m, func(l *Ledger, stop func()) error {
-				stop()
-				s.stopped.Add(int64(2 * time.Minute))
-				l.holding.set(m, true)
-				return errorOf(l.Post(ctx, m, payout("all", 10)))
-			}),
+	var mu sync.Mutex
+	wins := map[HoldState]int{}
+	// explore tries the orders that start with those given, the shortest first, until more than most are left.
+	explore := func(t *testing.T, untried [][]int, most int) [][]int {
+		s := newMarket(t)
+		l := s.ledger(nil)
+		for number := uint32(100); len(untried) > 0 && len(untried) <= most; number++ {
+			end, others := raceForAHold(t, s, l, Merchant{"west", number}, untried[0])
+			untried = append(untried[1:], others...)
+			mu.Lock()
+			wins[end]++
+			mu.Unlock()
 		}
-		for step := 0; calls[0].running || calls[1].running || calls[2].running; step++ {
-			if step == len(schedule) {
-				if calls[0].running && calls[1].running && calls[2].running {
-					untried = append(untried, append(slices.Clone(schedule), 1), append(slices.Clone(schedule), 2))
-				}
-				schedule = append(schedule, slices.IndexFunc(calls, func(p *stepper) bool { return p.running }))
-			}
-			p := calls[schedule[step]]
-			p.goOn <- struct{}{}
-			p.running = <-p.waiting
+		return untried
+	}
+	t.Cleanup(func() {
+		if t.Log(wins); len(wins) != 3 {
+			t.Error("one of them never won")
 		}
+	})
+	for _, start := range explore(t, [][]int{nil}, 64) {
+		t.Run(fmt.Sprint(start), func(t *testing.T) {
+			t.Parallel()
+			explore(t, [][]int{start}, math.MaxInt)
+		})
+	}
+}
 
-		end, err := l.endOfHold(ctx, m, "a")
-		check(t, err)
-		left, err := l.Reconcile(ctx, m)
-		check(t, err)
-		want := map[HoldState]struct {
-			capture, void, post error
-			balance             int64
-		}{
-			HoldCaptured: {nil, ErrHoldEnded, ErrDeclined, 3},
-			HoldVoided:   {ErrHoldEnded, nil, nil, 0},
-			HoldExpired:  {ErrHoldEnded, ErrHoldEnded, nil, 0},
-		}[end]
-		if !errors.Is(calls[0].err, want.capture) || !errors.Is(calls[1].err, want.void) || !errors.Is(calls[2].err, want.post) || left.Balance != want.balance {
-			t.Fatalf("in the order %v the hold was %s and %d was left, after %v, %v and %v", schedule, end, left.Balance, calls[0].err, calls[1].err, calls[2].err)
+// raceForAHold runs the calls in an order that starts with schedule. It returns how the hold ended, and where other orders branch off.
+func raceForAHold(t *testing.T, s market, l *Ledger, m Merchant, schedule []int) (_ HoldState, untried [][]int) {
+	ctx := t.Context()
+	check(t, errors.Join(errorOf(l.Open(ctx, m, "EUR")), errorOf(l.Post(ctx, m, Posting{ID: "in", Amount: 10})), errorOf(l.Hold(ctx, m, order("a", 10)))))
+	calls := []*stepper{
+		s.step(m, func(l *Ledger, _ func()) error {
+			return errorOf(l.Capture(ctx, m, "a", Transfer{ID: m.Name(), Legs: []Leg{{m, -7, nil}, {shop, 7, nil}}}))
+		}),
+		s.step(m, func(l *Ledger, _ func()) error { return l.Void(ctx, m, "a") }),
+		s.step(m, func(l *Ledger, stop func()) error {
+			stop()
+			s.stopped.Add(int64(2 * time.Minute))
+			l.holding.set(m, true)
+			return errorOf(l.Post(ctx, m, payout("all", 10)))
+		}),
+	}
+	for step := 0; calls[0].running || calls[1].running || calls[2].running; step++ {
+		if step == len(schedule) {
+			if calls[0].running && calls[1].running && calls[2].running {
+				untried = append(untried, append(slices.Clone(schedule), 1), append(slices.Clone(schedule), 2))
+			}
+			schedule = append(schedule, slices.IndexFunc(calls, func(p *stepper) bool { return p.running }))
 		}
-		wins[end]++
+		p := calls[schedule[step]]
+		p.goOn <- struct{}{}
+		p.running = <-p.waiting
 	}
-	if t.Log(wins); len(wins) != 3 {
-		t.Error("one of them never won")
+
+	end, err := l.endOfHold(ctx, m, "a")
+	check(t, err)
+	left, err := l.Reconcile(ctx, m)
+	check(t, err)
+	want := map[HoldState]struct {
+		capture, void, post error
+		balance             int64
+	}{
+		HoldCaptured: {nil, ErrHoldEnded, ErrDeclined, 3},
+		HoldVoided:   {ErrHoldEnded, nil, nil, 0},
+		HoldExpired:  {ErrHoldEnded, ErrHoldEnded, nil, 0},
+	}[end]
+	if !errors.Is(calls[0].err, want.capture) || !errors.Is(calls[1].err, want.void) || !errors.Is(calls[2].err, want.post) || left.Balance != want.balance {
+		t.Fatalf("in the order %v the hold was %s and %d was left, after %v, %v and %v", schedule, end, left.Balance, calls[0].err, calls[1].err, calls[2].err)
 	}
+	return end, untried
 }
 
 func TestAHoldThatIsPlacedDuringItsVoidIsNotTakenForDeclined(t *testing.T) {
