@@ -84,6 +84,7 @@ func (a *ageing) retire(l *Ledger) error {
 
 // takeGroupBack recovers the group with only its first writes.
 func (a *ageing) takeGroupBack(writes int) {
+	a.mu.Lock() // A ledger may be looking in the background whether to archive.
 	// Unlike recover, this repeats the earlier leaps of its revision, on which later writes have conditions.
 	a.recoveries++
 	if a.leaps == nil {
@@ -97,6 +98,7 @@ func (a *ageing) takeGroupBack(writes int) {
 		check(a.t, err)
 		a.group.store.state.Revision = max(a.group.store.state.Revision, a.leaps[i+1])
 	}
+	a.mu.Unlock()
 	balance, err := a.ledger().Balance(a.t.Context(), shop)
 	check(a.t, err)
 	a.ids = a.ids[:balance]

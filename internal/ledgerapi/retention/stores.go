@@ -108,8 +108,11 @@ func (k *Keeper) Read(ctx context.Context, account string, p retired.Pointer) ([
 	block, err := k.readAnywhere(ctx, known, account, p.Place)
 	if err != nil {
 		// Another node may have heard of a new place first.
-		if now, _ := k.load(ctx); now != nil && now.revision != known.revision {
+		switch now, unread := k.load(ctx); {
+		case unread == nil && now.revision != known.revision:
 			block, err = k.readAnywhere(ctx, now, account, p.Place)
+		case unread != nil && errors.Is(err, errNoPlace):
+			err = fmt.Errorf("the policies that say where they are cannot be read just now: %s", unread.Error())
 		}
 	}
 	if err == nil && p.Level > 0 {
