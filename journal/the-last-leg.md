@@ -70,7 +70,7 @@ and that no record is forgotten below a commit. It catches the nine bugs that we
 We first thought that recovery needed no change. But an ordinary commit is logged only once every vote has committed, and a last leg's is logged with its own vote. Suppose that its holder is cut off just then, the next holder votes no,
 and the other legs abort. If `recover` later rebuilds the range from the first holder, it applies that entry, and the leg is posted. A plain yes would only have come back fenced.
 
-`TestModelOfLegsWithARecovery` showed at its 65th seed that the ranges which were not rebuilt then posted a transfer whose caller had been told no. It also found two of them committing at different times, which a revived plain yes could always cause.
+`TestModelOfLegsWithARecovery` showed at its 65th seed that the ranges which were not rebuilt then posted a transfer whose caller had been told no.
 
 | Option | Verdict |
 |---|---|
@@ -79,7 +79,7 @@ and the other legs abort. If `recover` later rebuilds the range from the first h
 | Never follow a last leg in a rebuilt range | Most such legs are sound, so nearly every recovery would tear the transfers that were under way. Not built |
 | **Follow it only once all the other parts are fenced, and if none was aborted** | Built |
 
-For that, the record notes that its vote decided, and after a recovery its answer says `revived`. A no counts toward settling only as the answer to a fence, and the time and day come from a part that has committed.
+For that, the record notes that its vote decided, and after a recovery its answer says `revived`. A no counts toward settling only as the answer to a fence, and the time and day come from a part that has committed, since a revived vote may have others. The model has not needed those last two rules, which only a table of cases tests.
 A refused transfer is reported only once its other legs have been aborted, which is one commit later. The model then passed 2,000 seeds, with 282 revived legs.
 
 **What is left.** If the other legs were aborted, the rebuilt account keeps a leg of a transfer that did not happen, as it would keep a post that was later declined. Only `reconcile --all` and the totals show it, and the operator must settle it.
