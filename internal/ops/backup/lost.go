@@ -35,7 +35,7 @@ func (s *Service) ChangeLoss(ctx context.Context, req *api.Import) (*api.ChangeL
 	if err := rpc.CheckCluster(ctx, s.node.Cluster); err != nil {
 		return nil, err
 	}
-	if err := s.refuseOldCommand(ctx, codes.FailedPrecondition); err != nil && !req.GetLoss().GetLost() {
+	if err := s.refuseOldRestore(ctx); err != nil && !req.GetLoss().GetLost() {
 		return nil, err
 	}
 	if err := s.node.Version.Require(version.WholeGroups); err != nil && req.GetLoss().GetTakeSurvivors() {

@@ -116,7 +116,7 @@ func (s *Service) Load(ctx context.Context, req *api.Import) (*api.LoadResponse,
 	if rules := s.node.Members.View().Rules; rules.Version > 0 && !rules.Restore.Unfinished {
 		return nil, status.Error(codes.FailedPrecondition, "the cluster is not being restored, or another restore has just finished it")
 	}
-	if err := s.refuseOldCommand(ctx, codes.FailedPrecondition); err != nil {
+	if err := s.refuseOldRestore(ctx); err != nil {
 		return nil, err
 	}
 	if req.Part != nil {
