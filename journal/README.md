@@ -151,6 +151,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 |---|---|
 | [client-routing](client-routing.md) | How the client finds a new holder, and what a request costs it |
 | [ledger-format](ledger-format.md) | Final declines, one key for a merchant's counters, and shutting out old copies of the package |
+| [ledger-batches](ledger-batches.md) | The steps by which package `ledger` posts, settles, archives and checks an account with general batches |
 | [ledger-bounded-group](ledger-bounded-group.md) | History leaves a busy merchant's group by itself, in bulk |
 | [rights](rights.md) | Rights in certificates, revoking by key, an audit log on each node, and what the check costs |
 | [ledger-accounts](ledger-accounts.md) | Closing accounts and dating entries in a format that 0.2 still reads; JSON and imports |
