@@ -13,7 +13,7 @@ The keeper kept every replica in a heap, by the time of its next review. A revie
 
 ## The design
 
-Package `rows` has flat columns of deadlines, stances, leaders and cohorts. [Architecture](../docs/architecture.md#deciding-for-many-ranges) lists the stances.
+Package `rows` has flat columns of deadlines, stances, leaders and cohorts. [The stances](#the-stances) are listed below.
 
 | Choice | Why |
 |---|---|
@@ -89,3 +89,16 @@ Our first audit of followers was itself wrong. It demanded that a review agree u
 - `CheckFollowers` still visits each leader half a second after its renewal.
 - A lease that waits to go home gets a review twice a second.
 - An idle node with few ranges takes 0.03 core, mostly in wake-ups: 80 frames arrive each second, and about 25 timers fire. We did not reduce those.
+
+## The stances
+
+A *review* decides for one replica, and leaves it in a *stance* in which the usual decisions need no review. Any event in the range ends the stance.
+
+| Stance | Who has it | What takes the place of reviews |
+|---|---|---|
+| Holding | The holder of a user range whose members are all proved | One decision for the cohort says that its leases are renewed and stay. A lease that may have to move gets a review. |
+| Following | A follower of a healthy leader | Each extension of the lease puts its deadline off. |
+| Stranded | A follower that hears no majority, once its log is level with those that it hears | Nothing. Once it hears its peers again, it waits up to 2 s for its leader to write. |
+| Queued | A follower that waits for its turn to campaign | Nothing, until that turn or a request comes. |
+
+The simulation checks every such decision against a review.

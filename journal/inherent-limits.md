@@ -34,3 +34,15 @@ But a new caller is not known to be prompt until it has been given room, and a c
 Rows that have a design stay in the list, however costly it is. Among them are `history-stays-behind`, `list-across-busy-ranges`, `watch-from-a-wide-list` and `backup-waits-out-an-outage`.
 
 `marks-trail-a-resume`, `slow-callers-hold-memory` and `slow-feeds-fill-a-share` were moved too, and a review moved them back. An index of the history would shorten the first, and shares of memory for each certificate would confine the others, so nothing shows that no design can remove them.
+
+## Runs behind the issues of CPU
+
+The known issues used to quote these runs.
+
+| Issue | What was seen |
+|---|---|
+| `return-at-full-load` | Eighteen nodes on two cores that were 90% busy lost up to 41% of their leases for a moment, though no request failed. With 0.3, 1,000 nodes on 720 cores had nine tenths of their leases lost or away from home and failed 89% of requests, and 10,000 clients that started together failed 71% in one run of three. Neither recovered. Ninety two-core machines failed 1% of 400,000 requests a second, and moved 42,000 leases in 45 s. None of those three had been traced, or run with 0.4 |
+| `cold-start-on-few-cores` | With 0.3, 300 nodes on 32 cores had not settled after 140 s with only 3,750 ranges for each core. When nine loaded nodes on six cores all crashed, a system range missed its 3 s in 2 of 12 restarts, once by 4 s |
+| `flood-aftermath` | Disk pauses during a flood once moved 1,587 leases, against a limit of 412 |
+| `hiccups-move-leases` | It may be why nine settled nodes with no fault had one or two acquisitions a minute |
+| `uneven-with-few-replicas` | With 30 nodes the counts ranged from 58 to 63 |

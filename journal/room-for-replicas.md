@@ -34,3 +34,8 @@ A node below its reserve takes the snapshots that a majority needs, so that dele
 A write that adds data now needs a majority with room. A finer rule would wait for the last third of the reserve, and keep writes going for longer after a region's loss. It needs another flag in every frame,
 and the range would end in the same state with less room to compact in. The first write after a voter becomes needed still passes, because writes are checked on the loop only once one has shown the need.
 The fix has a test on the store, and was not run on a real disk that is this small.
+
+## Snapshots below the reserve
+
+A node below its reserve takes a snapshot only if that frees space, or if the range has no majority without it.
+Other snapshots stop at a third of the reserve. Those that a majority needs may go on into that third: they leave as much room as they have taken, or a twelfth of the reserve if that is less, and their first MiB needs none.

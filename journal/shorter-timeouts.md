@@ -88,3 +88,16 @@ The heirs' logs break each takeover down. The slowest of a node's 1,333 ranges w
 
 So the timeout is as designed, and **the miss is the storm**: two heirs each take about 670 ranges at once, which adds 60 to 120 ms. The long turns are about one `stagger`, so a second in line
 took the range. The likely reason is a first in line that had only just returned from the trial before, but that was not traced. Next come cheaper takeovers, and then fenced commits, which take the promise and the first commit off the path.
+
+## The timeouts in full
+
+| The node | Sends a heartbeat | Its peers time it out after | They promise it |
+|---|---|---|---|
+| Is idle | Every 100 ms, in its frames | 750 ms | 1 s |
+| Serves requests, or has a busy peer | Every 30 ms | 250 ms | The timeout, or two round trips |
+| Is *busy*, with 1,000 requests a second | Every 15 ms, to the nearest majority of regions. The others get that rate while any peer is missed | 100 ms, or the round trip and 60 ms | Enough to rely on for the round trip and 60 ms, and at least the timeout |
+
+A fixed timeout would mistake a machine that is short of CPU for a dead one, and the elections would make the shortage worse. So a peer's timeout is at least half as long again as its longest gap of the last minute, up to 750 ms.
+For a busy node, it takes two such gaps to pass 250 ms. A machine that keeps stalling thus loses its leases to that twice at most. With 750 ms, a failover takes about a second.
+
+One slow voter must not hold a takeover up, and after a region's loss many ranges need it. So a node suspects a peer, or times it out, once three others have. Nor does it promise for longer than the timeout that two thirds of the holder's peers keep to.

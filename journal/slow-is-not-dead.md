@@ -40,3 +40,11 @@ measured one by one. They had to follow the client's window, since a prototype t
 
 [A hiccup of 200 to 500 ms](bugs/hiccups-move-leases.md) cannot be told from a cut or a pause at 250 ms. A reset connection does tell a crash from a hiccup, but the worst wait is
 judged on cuts and pauses too. So no fix leaves failover as quick, and none was built.
+
+## What a starved node does in 0.5
+
+A node is *starved* while it has to wait for a core and has lately seen most of its links lag. Its disk, its peers and its renewals then all seem late, and to treat that as failure would add an election in every range.
+So a starved node asks for no short timeout, gives its peers the timeout of 750 ms, and goes on sending entries to those that are only late. In a user range, its leader waits 1.5 s longer before it steps down, unless it has a rival. Its follower waits as much longer for the renewals of a leader that it hears.
+
+Moves, catching up and campaigns go through windows, so a node starts them only as fast as its peers finish them. The campaigns of a failover, of a system range, or of a range with a request waiting need no place there.
+One garbage collection can outlast such a node's promises, so it keeps at least half of `--gc-headroom` as garbage, and collects seldom.

@@ -123,3 +123,15 @@ The targets of 230 and 350 ms are still missed. Those trials were not traced.
 - **The first three seconds** of a slow spell, and the three that its leases take to leave.
 - **A region's floor is about 0.35 s** with these promises. West's word comes after 150 ms and its promise ends after 220. Only fenced commits would shorten that.
 - **A node that is always busy is still never found clogged.** A tail cannot excuse a wait in place of being busy, since bulk writes fill a sound link without lengthening it.
+
+## The rule in full
+
+Each node times its ticks, from when one is due until its sync has come back to the loop. That covers the scheduler, the loop and the disk, and needs no lease. Its *tail* is what the slowest fifth of them have taken in each of the last three seconds, so one stall does not count.
+It sets that against the worse of each peer's last two seconds, so a slowness that all share makes no outlier as it begins or ends. A node is slow if one of these holds, unless it is merely full, because its own work has filled its cores or its neighbours could serve little more:
+
+- Its tail is over twice the median in its region plus 20 ms, and it is among the slowest third there.
+- Its tail is over twice the median of all its peers, plus 20 ms and three round trips to the nearest other region.
+
+Half of that difference keeps it slow. It gives each lease, busiest first, to a replica that has room and is clearly quicker, even with any round trip that it adds. It is also the last in line when a holder fails. Until an upgrade from 0.4 is final, nodes tell each other no such figures, and only one of over 120 ms counts.
+
+A slow or clogged node takes no leases until 15 s after the last sign of it. A relapse doubles that time, up to 32 s, so that a node which has been mended has its leases back within a minute.

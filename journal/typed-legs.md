@@ -126,3 +126,14 @@ Both were found by reading, and `ledgerapi/retry_test.go` reproduced them.
 - **A retry said `Repeat`** if its record had been archived meanwhile. The archive now keeps the writer, and a caller that meets an obstacle learns its own. After a restore the range refuses the old ID.
 - **A late copy applied again** after the account had been erased. A write that deletes a head now raises its range's mark, as a restore does. Another write to that range whose ID is older takes a new one, or has an unknown outcome if it has an unanswered attempt and no record.
   A marker for just the one group would spare those, at the price of a lookup for every post. The mark compares the ID's time with the holder's clock, so a caller whose clock is ahead is covered that much later.
+
+## Where each step is
+
+| Step | Where |
+|---|---|
+| Each leg's holder judges it by a post's rules, and logs a vote with the *terms* that it found: the floor, the hold and a day. | `account/leg.go`, `txn/prepare.go` |
+| Until the leg is resolved, its *outline* keeps other writes from using its ID or its hold, and escrows its amount. | `account/outline.go`, `txn/footprint.go` |
+| The commit names the leg, and has the latest of the days. The holder posts it without judging it again. | `txn/step.go` |
+| The driver's next step for that range also deletes the leg's record. | `transact/forget.go` |
+
+Holders leave a slow transfer to its driver while that is at work. If it fails, the caller's retry builds the same transaction elsewhere, from the call's request ID, and finishes it.
