@@ -1,6 +1,6 @@
 # The batches that write the ledger
 
-Until release 0.4 any program could write the ledger by sending general batches, so the manual specified them. Now leaseholders make the entries, and refuse such batches once the upgrade is final. Package `ledger` still sends them until then,
+Up to release 0.4, any program could write the ledger by sending general batches, so the manual specified them. Now leaseholders make the entries, and refuse such batches once the upgrade is final. Package `ledger` still sends them until then,
 and still follows the rest to settle transfers, to archive and to check an account after a recovery. The order of the steps is what keeps a post from applying twice, so they are recorded here.
 
 [Formats](../docs/formats.md#the-ledgers-format) defines the keys and values, and the [test vectors](../ledger/testdata/vectors.md) show the batches in full.
