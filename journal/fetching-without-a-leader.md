@@ -38,3 +38,7 @@ The seed decides which machine takes which place, and whether a cut is one way. 
 ## Limits
 
 Release 0.3 does not know these messages, so they wait for `upgrade finalize`. A range with no majority sends a few small messages every 1.5 s, where it used to be silent.
+
+## Replicas that reach no majority
+
+Once their logs are level, replicas that reach no majority send nothing until a link changes. One that is offered a lease declines it, and is offered none until it reaches a majority.
