@@ -178,7 +178,7 @@ func (c *cluster) find(shape batch.Shape) *fakeRange {
 	// A test may have thousands of ranges, and every request of every node comes here under one lock.
 	i := sort.Search(len(c.ranges), func(i int) bool {
 		span := c.ranges[i].desc.Span
-		return shape.In(span) || !(shape.Before && len(shape.Key) == 0) && bytes.Compare(span.Start, shape.Key) >= 0
+		return shape.In(span) || (!shape.Before || len(shape.Key) > 0) && bytes.Compare(span.Start, shape.Key) >= 0
 	})
 	if i < len(c.ranges) {
 		return c.ranges[i]
