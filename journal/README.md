@@ -220,8 +220,9 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [time-table-0.4](time-table-0.4.md) | Where 0.4's time goes on 90 machines, beside the hardware's limit |
 | [time-table-0.5](time-table-0.5.md) | The same with short timeouts: false takeovers, a slower loss of a region, and a quicker return |
 | [time-table-0.5-rows](time-table-0.5-rows.md) | The same on more crowded hosts: pairs of slow nodes, a survivor that cannot follow, and the limit that CPU sets |
+| [time-table-0.5-fenced](time-table-0.5-fenced.md) | The same with fenced commits: quicker takeovers, quorums with no spare, full nodes that keep their leases, and the fee accounts' limit |
 | [two-builds-on-one-cluster](two-builds-on-one-cluster.md) | The worse figures were the hosts', and not the build's |
-| [a-thousand-nodes](a-thousand-nodes.md) | What gives way on 300 and 1,000 machines with a core each |
+| [a-thousand-nodes](a-thousand-nodes.md) | What gives way on 300 and 1,005 nodes with a core each |
 | [peers](peers.md) | 0.4's cost and failover beside TigerBeetle's and PostgreSQL's |
 | [region-loss-with-short-timeouts](region-loss-with-short-timeouts.md) | Four builds through a region's loss on the same thirty machines, and the rule for a deaf node |
 | [arrears](arrears.md) | A slow survivor logs writes and applies them later, and windows that follow a write's time |

@@ -34,3 +34,35 @@ Every collapse came from many nodes calling one, or each calling all. None came 
 
 I first took the mesh of run 1 for the whole cause. It was the most visible of three, and run 2 looked the same without it. What told them apart was a profile in which the mirror still ran five minutes after the start.
 A node now logs when it has every route. The cures were not measured singly, since each run costs about 60 core-hours.
+
+## 1,005 nodes
+
+No more than 500 machines could be had. So 0796cf1a ran on 201 five-core machines, with five nodes on each and each node pinned to a core. It had 1,306,500 ranges and 98 million merchants, and 24 four-core machines sent the load. It ran once, for 308 core-hours.
+**This is not a run on 1,000 machines.** Five nodes share a disk, a tunnel and their host's stalls, and the tunnels and samplers could use any core. Those took 2.0 of a machine's five cores, and hosts withheld 0.9 on average and up to 3.8.
+
+**The cluster held 400,000 requests a second through east's loss and return, with no wrong answer. It missed both parts of the target: requests failed, and the waits reached the timeout of 10 s.**
+
+| Phase | Outcome |
+|---|---|
+| `init` through a node in `--join` | **No cluster after 165 s**, when it was stopped. None of 200 nodes that were looked at had been offered a plan |
+| `init` through another node | 170 s. That node and the three in `--join` were unpinned first, and stayed so |
+| Nodes start | 90% within 5 s of the first, and the last after 25 s |
+| Every route is known | After 57 s in east, 126 s in central and 130 s in west, on the median node. The last took 144 s |
+| 130,000 `day`, begun before central and west had their routes | 6,295 failed there, and none in east. One starved client failed 24,327 more |
+| 400,000, new clients | **3,274 failed in 23 clients before any fault.** The starved client, whose host withheld 2.6 of its 4 cores, failed 21,663 in the whole run |
+| No fault | The worst wait was 0.75 s in the median client, and 2.1 s in the worst. The median node used 0.27 core |
+| East cut off for 20 s | **One more failed** in those 23. The median client's worst wait was 1.9 to 4.3 s in each 5 s of the cut, and the worst was the timeout |
+| Its return | None failed. The worst wait was 3.7 s, and under 1.8 s after the first 5 s |
+
+The waits are those of the 16 clients whose results were fetched, seven of them in west. The other eight were still checking then. Their progress lines give their failures, and worst waits from 3.9 s to the timeout.
+The last heartbeat of east was followed by detection after 270, 323 and 908 ms, for half of the successors, 90% and the last. They were serving after 0.57, 1.6 and 5.8 s.
+
+1. **The seven cures hold.** The holders of system ranges used 0.24 to 0.39 core with no fault, where two ordinary nodes used 0.25. Nothing stayed saturated after the return.
+2. **Waiting nodes fill a core of each node in `--join`.** With no `init` running, one used 0.75 core, and the largest part of its profile was answering hellos. It had grown to 2.3 GB.
+   `init` needs an answer from all 1,005 within 2 s in one round, which that node probably never got. Two things changed for the second try, so the run does not say which one helped.
+3. **`init` offers its plan to one node at a time.** That took about two minutes, of a default wait of five. The order is what keeps rival plans from blocking each other, but the layout could be sent to all at once beforehand.
+4. **A busy new client fails its first requests.** Most first failures were `the request was not sent`, 10 s after the start. That fits clients that wait for their pages of 435,000 routes, which is cure 1's price.
+5. **With no spare replica, ranges kept losing their leases.** After the first takeover, 11,000 more ranges were taken over during the cut. In the slowest, the wait for a turn to campaign was 2 s, and the election up to 3.3 s.
+   The tenth of the machines that had lost two cores or more logged only 17% of the lines with waits over 3 s. The cause was not traced. [Ninety nodes show the same in small](time-table-0.5-fenced.md#why-the-last-ones-were-last).
+6. **Connections stay few on most nodes.** The median node had 44 sockets when idle, and 138 to 185 under load. But 15 had over 300 when idle, and 90 under load, with 2,004 at most. The holders of system ranges had 700 to 1,300.
+7. **Leases never rest.** With no fault, 2,300 to 3,900 moved each second. Nodes were found slow 790 times in five minutes.
