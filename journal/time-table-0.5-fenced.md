@@ -17,7 +17,7 @@ Hosts withheld a little less CPU than last time, and no other build ran on these
 ## Method
 
 4ebd0ecd ran as [last time](time-table-0.5-rows.md#method), on 90 four-core machines with 30 six-core ones for the load. No load machine was exchanged. The loads ran once each on one cluster, in the order of the first table. It ended with 10 GB on the median node, and cost 203 core-hours.
-Cuts lasted 15 s, and clients could still reach east's nodes. A killed or paused node came back after 6 s, or 8 s at 1,200,000. Clients of `marketplace` began up to 21 s apart, since each first opens its accounts.
+Cuts lasted 15 s, and clients could still reach east's nodes. A killed or paused node came back after 6 s, or 8 s at 1,200,000. Clients of `marketplace` began up to 23 s apart, since each first opens its accounts.
 
 Failures include the 15 s of warm-up, and waits do not. *Withheld* is in cores of a node's four: the median machine, the worst tenth and the worst. A client is *behind* if it sent half of its requests over 100 ms late. All of those had lost 2.7 to 3.8 of their six cores.
 
@@ -90,7 +90,7 @@ The groups are not exactly the last run's.
    About 500 and 750 ranges then had no lease. In the slowest, the wait for a turn to campaign took 0.3 to 0.6 s, the election 0.4 to 0.5 s and the commit up to 0.2 s. Such an election usually takes 60 ms.
 2. **A first campaign that fails costs a second.** In the first cut, 83 ranges of one successor campaigned again, and were elected after 1.1 to 1.2 s. That machine had lost 0.1 core. The logs do not say why the first try failed.
 3. **Clients find the successor late.** In the other two cuts every range was served after 0.56 s, but requests waited 0.9 s. Four of the slowest were read. They spent about 0.3 s on the lost holder, and three then spent 0.3 to 0.5 s with no answer from a node in east or west.
-4. **Slow machines make the tail with no fault.** The slowest requests had waited on hosts that withheld 2.0 to 2.5 cores. West's hottest node was such a one, and the 1.7 s came after it had restarted and taken its leases back.
+4. **Slow machines make the tail with no fault.** The slowest requests had waited on hosts that withheld 2.0 to 2.5 cores. West's hottest node was such a one, and the 1.7 s came after it had restarted and taken its leases back. It was found slow only 21 s after its start.
    Seven takeovers in the 240 s had no fault behind them, and one of those was in the first 48 s.
 5. **A full node keeps its leases.** At 800,000 the takeover was done in 1.1 s, and no attempt was refused as `followers_behind`, against half a million. But three nodes in central stayed at 2.1 to 2.2 cores, which is all that these machines give, with 2,400 to 3,000 leases.
    They were not marked slow, and delayed 3,400 to 5,600 requests a second each. Central's median node used 1.7 cores, and seven of its thirty were slow.
