@@ -1,7 +1,70 @@
 # What 0.5 measured against 0.4
 
-0.4 is 1a558e35, and 0.5 is bfd01734. Cells list every run in order, and no answer was wrong. The machines, and the commands of the main job, the single calls and the busy cores, are those of [the earlier build](#the-earlier-build).
+0.4 is 1a558e35. 0.5 is 4ebd0ecd in the first section, and bfd01734 in the next three. Cells list every run in order, and no answer was wrong. The machines, and the commands of the main job, the single calls and the busy cores, are those of [the earlier build](#the-earlier-build).
 *Withheld* is the CPU time, in seconds, that the whole machine waited for its host. A run of three minutes has about 6,000 to use.
+
+## With fenced commits, merges and payments
+
+The releases alternated, with no warm-up run. No request failed. The runs were shortened to save time, as each part says.
+
+### Capacity
+
+The method is that of [full stores](#full-stores), but both releases had `--memtable 2MiB`, and each rate ran for 3 + 6 s. `day`'s generator had ten cores and `night`'s six. The nodes' cores were the limit in every run.
+Cells give the server's µs for a request, and in brackets the worst p99 of the three calls in ms. A rate that was not held is in bold, and ended its run.
+
+| What | 0.4 | 0.5 |
+|---|---|---|
+| Withheld | 3.0, 1.0, 5.5 | 2.1, 1.1, 15.6 |
+| Filling, s | 85, 78, 76 | 72, 72, 73 |
+| `day` at 44,000 | 164 (103), 157 (75), 162 (94) | 150 (76), 142 (71), 153 (95) |
+| 52,000 | 150 (156), 148 (114), 148 (127) | 138 (80), 126 (83), 142 (126) |
+| 61,000 | **150 (1,179)**, 133 (279), 134 (427) | 127 (130), 125 (110), 128 (290) |
+| 72,000 | Not run, **143 (3,777)**, **122 (1,605)** | **118 (2,945)**, 111 (189), 112 (350) |
+| 84,000 | | Not run, **97 (3,158)**, **103 (5,297)** |
+| `night` at 17,000 | 420 (93), 404 (78), 406 (85) | 339 (69), 353 (67), 353 (79) |
+| 21,000 | 366 (142), 369 (108), 376 (387) | 322 (76), 303 (76), 333 (99) |
+| 25,000 | **409 (2,720)**, 322 (287), **380 (2,297)** | 309 (136), 299 (95), 312 (189) |
+| 30,000 | Not run, **371 (3,815)**, not run | **280 (582)**, **271 (611)**, **299 (1,369)** |
+
+**Both profiles hold about 1.2 times as much, against targets of 1.6 and 2.** That is one step, so it is coarse. At the first rate the median cost fell by 7% for `day` and 13% for `night`. No rate kept the p99 budgets in either release.
+The earlier build held 78,000 twice, at 100 to 102 µs, and cost 138 to 146 µs at 45,000. That was another machine and other steps, so it neither shows nor rules out a loss since then.
+
+### Failures beside each other
+
+The main job had 20 cores. Its steady run lasted 12 s in place of 20, and watched a node's return for 8 s and a region's for 16, in place of 10 and 22. Busy cores and then a slow node ran on the other 12, with their files in memory.
+The node was slow for 36 s in place of 60, and the last 26 count.
+
+| What | 0.4 | 0.5 |
+|---|---|---|
+| Withheld, of about 5,000 | 722, 57, 7 | 434, 212, 737 |
+| Server CPU a request, µs | 203, 174, 159 | 176, 144, 149 |
+| Client and generator, µs | 72, 75, 73 | 65, 57, 59 |
+| p99 of balances, ms | 49.3, 11.2, 4.4 | 20.1, 4.1, 4.5 |
+| p99 of lists | 59.0, 11.7, 4.6 | 23.2, 4.4, 4.7 |
+| p99 of posts | 118.4, 72.0, 59.0 | 81.9, 57.8, 60.2 |
+| Worst wait: kill | 440, 419, 425 | 235, 219, 254 |
+| Pause | 480, 463, 418 | 236, 263, 3,363 |
+| Stalled disk | 410, 406, 419 | 273, 242, 482 |
+| Region killed | 581, 614, 607 | 310, 293, 335 |
+| Busy cores: % busy | 67, 60, 54 | 62, 49, 57 |
+| Requests that waited over 1 s | 152,986, 5,165, 106 | 0, 0, 0 |
+| Worst wait, s: pause | 2.35, 0.68, 0.56 | 0.37, 0.49, 0.36 |
+| Its end | 1.14, 0.23, 0.18 | 0.33, 0.23, 0.24 |
+| Region cut off | 2.76, 1.34, 1.19 | 0.71, 0.57, 0.50 |
+| Its return | 4.46, 1.95, 0.64 | 0.46, 0.40, 0.39 |
+| Seconds until 99% of leases were home | Over 16, over 16, 9 | 8, 7, 7 |
+| Slow node: p99 of balances before, ms | 9, 6, 8 | 3, 12, 14 |
+| While it was slow | 146, 131, 129 | 8, 60, 17 |
+| p99 of posts before | 53, 48, 50 | 44, 58, 63 |
+| While it was slow | 250, 222, 213 | 69, 142, 82 |
+| Worst wait while it was slow | 462, 355, 400 | 87, 340, 119 |
+
+**The pause of 3,363 ms is unexplained.** Its run had the most withheld, but we have only the run's total and no logs. 0.4 had nearly as much withheld in its first run, and its pause cost 480 ms.
+[An earlier build](#a-busy-host) also had one very long pause on a busy host, of 15 s, so the pause should be repeated on starved cores with the logs kept. In both sets more was withheld from 0.5 than from 0.4, and we do not know why.
+
+In 0.5's second run the slow node had 164 leases again halfway through, and then lost them. That run has the worst p99s beside a slow node.
+
+There was no time to compare 4ebd0ecd with 1fd42def, so **it is not shown that the features between them cost the main job under 3%**.
 
 ## A busy host
 
