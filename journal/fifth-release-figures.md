@@ -7,6 +7,11 @@
 
 The releases alternated, with no warm-up run. No request failed. The runs were shortened to save time, as each part says.
 
+### What the features cost
+
+1fd42def and 45e8841a alternated on a quiet machine, with nine nodes, 12,000 ranges, no TLS and 40,000 `day` requests a second. Over 15 s a request cost the nodes 158, 143 and 139 µs before, and 134, 134 and 139 after.
+So payments, retention, residency, merges and fenced commits together cost the main job nothing that shows. Savings landed among them, so this is not the cost of each.
+
 ### Capacity
 
 The method is that of [full stores](#full-stores), but both releases had `--memtable 2MiB`, and each rate ran for 3 + 6 s. `day`'s generator had ten cores and `night`'s six. The nodes' cores were the limit in every run.
