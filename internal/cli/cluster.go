@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"time"
 
@@ -122,18 +123,36 @@ func (c *cluster) withAdmin(ctx context.Context, use func(api.AdminClient) error
 
 // withNode is withAdmin for any of the services that take an admin's certificate.
 func (c *cluster) withNode(ctx context.Context, use func(grpc.ClientConnInterface) error) error {
+	_, err := c.withOneOf(ctx, c.addrs.list, use)
+	return err
+}
+
+// withFailover is withNode for calls that are safe to repeat. If the node is lost during them, they go to
+// a second one. There is no third, since a call can also time out for a cause that all nodes share.
+func (c *cluster) withFailover(ctx context.Context, use func(grpc.ClientConnInterface) error) error {
+	used, err := c.withOneOf(ctx, c.addrs.list, use)
+	others := slices.DeleteFunc(slices.Clone(c.addrs.list), func(addr string) bool { return addr == used })
+	lost := errors.As(err, new(absentError)) || errors.As(err, new(unreachableError))
+	if lost && used != "" && len(others) > 0 {
+		_, err = c.withOneOf(ctx, others, use)
+	}
+	return err
+}
+
+// withOneOf also returns the address that it chose, if any answered.
+func (c *cluster) withOneOf(ctx context.Context, addrs []string, use func(grpc.ClientConnInterface) error) (used string, _ error) {
 	security, err := certs.AdminDialing(c.certs)
 	if err != nil {
-		return err
+		return "", err
 	}
 	pool := rpc.NewPool(security, grpc.WithUnaryInterceptor(c.intercept))
 	defer pool.Close()
-	best := c.awaitNode(ctx, pool, c.addrs.list)
+	best := c.awaitNode(ctx, pool, addrs)
 	if best.err != nil {
-		return best.err
+		return "", best.err
 	}
 	c.id = cmp.Or(c.id, best.cluster)
-	return use(best.conn)
+	return best.addr, use(best.conn)
 }
 
 // betterNodeWait allows for a connection and a call to the farthest region.
@@ -232,8 +251,20 @@ func probe(ctx context.Context, pool *rpc.Pool, addr, cluster string) probed {
 	return probed{addr, conn, named, rpc.NamedAddresses(header), reply.GetStatus() == health.HealthCheckResponse_SERVING, err}
 }
 
-// ask makes one admin call, as in ask(cmd, c, api.AdminClient.Status, req).
-func ask[Req, Resp any](cmd *cobra.Command, c *cluster, method func(api.AdminClient, context.Context, Req, ...grpc.CallOption) (Resp, error), req Req) (resp Resp, err error) {
+// adminCall is a method of the admin service, such as api.AdminClient.Status.
+type adminCall[Req, Resp any] func(api.AdminClient, context.Context, Req, ...grpc.CallOption) (Resp, error)
+
+// ask makes an admin call that is safe to repeat, as in ask(cmd, c, api.AdminClient.Status, req).
+func ask[Req, Resp any](cmd *cobra.Command, c *cluster, method adminCall[Req, Resp], req Req) (resp Resp, err error) {
+	err = c.withFailover(cmd.Context(), func(conn grpc.ClientConnInterface) error {
+		resp, err = method(api.NewAdminClient(conn), cmd.Context(), req)
+		return err
+	})
+	return resp, err
+}
+
+// askOnce makes an admin call whose repeat could do more, or answer differently.
+func askOnce[Req, Resp any](cmd *cobra.Command, c *cluster, method adminCall[Req, Resp], req Req) (resp Resp, err error) {
 	err = c.withAdmin(cmd.Context(), func(node api.AdminClient) error {
 		resp, err = method(node, cmd.Context(), req)
 		return err
@@ -249,6 +280,9 @@ func (c *cluster) intercept(ctx context.Context, method string, req, reply any, 
 
 // absentError means that nothing answered, as when a node has yet to start. A failed handshake is an answer.
 type absentError struct{ error }
+
+// unreachableError means that no connection to a node could be made or kept.
+type unreachableError struct{ error }
 
 // unknownCallError means that the node does not offer the call.
 type unknownCallError struct{ error }
@@ -280,5 +314,5 @@ func (c *cluster) unreachable(why string) error {
 	if c.certs != "" {
 		tlsAdvice = "It must use TLS, with the authority in " + c.certs + ", and the certificate must not have been revoked"
 	}
-	return fmt.Errorf("cannot use %s: %s\nCheck that the node is running, or name others with --addr. %s", &c.addrs, why, tlsAdvice)
+	return unreachableError{fmt.Errorf("cannot use %s: %s\nCheck that the node is running, or name others with --addr. %s", &c.addrs, why, tlsAdvice)}
 }

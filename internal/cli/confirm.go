@@ -47,7 +47,7 @@ acknowledged. The word holds until the node's next reboot.`,
 				ids = append(ids, uint32(id))
 			}
 		}
-		if _, err := ask(cmd, cluster, api.AdminClient.Confirm, &api.ConfirmRequest{NodeIds: ids}); err != nil {
+		if _, err := askOnce(cmd, cluster, api.AdminClient.Confirm, &api.ConfirmRequest{NodeIds: ids}); err != nil {
 			return err
 		}
 		return printResult(cmd, map[string][]uint32{"confirmed": ids}, func(w io.Writer) {

@@ -40,7 +40,7 @@ func addKeyFlags(cmd *cobra.Command, sources *[]crypt.Source, what string) {
 
 // isEncrypted asks one node.
 func isEncrypted(ctx context.Context, cluster *cluster) (encrypted bool, _ error) {
-	err := cluster.withNode(ctx, func(conn grpc.ClientConnInterface) error {
+	err := cluster.withFailover(ctx, func(conn grpc.ClientConnInterface) error {
 		k, err := api.NewKeysClient(conn).Status(ctx, &api.KeysStatusRequest{})
 		encrypted = k.GetKey() != ""
 		if errors.As(err, new(unknownCallError)) {

@@ -70,7 +70,7 @@ away back home: use 'placement set' or 'node drain' for a lasting move.`,
 		if *to == 0 {
 			return usagef(cmd, "name the new holder with --to: 'leasekeeper range show' lists the replicas")
 		}
-		resp, err := ask(cmd, cluster, api.AdminClient.Transfer, &api.TransferRequest{Range: ref, To: *to})
+		resp, err := askOnce(cmd, cluster, api.AdminClient.Transfer, &api.TransferRequest{Range: ref, To: *to})
 		if err != nil {
 			return err
 		}

@@ -166,7 +166,7 @@ func leaveCommand(cmd *cobra.Command, mark api.NodeMark, maxWait time.Duration, 
 		if err := warnFirst(cmd, planned.GetWarning()); err != nil {
 			return err
 		}
-		marked, err := ask(cmd, cluster, api.AdminClient.MarkNode, &api.MarkNodeRequest{NodeId: node, Mark: mark})
+		marked, err := askOnce(cmd, cluster, api.AdminClient.MarkNode, &api.MarkNodeRequest{NodeId: node, Mark: mark})
 		if err != nil {
 			return err
 		}
@@ -265,7 +265,7 @@ func newUnmarkCommand(name, short string, mark api.NodeMark) *cobra.Command {
 		Short:   short,
 		Example: "  leasekeeper node " + name + " --addr 127.0.0.1:7001 4",
 	}, func(cmd *cobra.Command, cluster *cluster, node uint32) error {
-		resp, err := ask(cmd, cluster, api.AdminClient.MarkNode, &api.MarkNodeRequest{NodeId: node, Mark: mark, Undo: true})
+		resp, err := askOnce(cmd, cluster, api.AdminClient.MarkNode, &api.MarkNodeRequest{NodeId: node, Mark: mark, Undo: true})
 		if err != nil {
 			return err
 		}

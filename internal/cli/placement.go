@@ -118,7 +118,7 @@ func addPlacingFlags(cmd *cobra.Command, waits bool) placing {
 }
 
 func (p placing) set(cmd *cobra.Command, policy *api.PlacementPolicy) error {
-	if _, err := ask(cmd, p.cluster, api.AdminClient.SetPlacement, &api.SetPlacementRequest{Policy: policy}); err != nil {
+	if _, err := askOnce(cmd, p.cluster, api.AdminClient.SetPlacement, &api.SetPlacementRequest{Policy: policy}); err != nil {
 		return err
 	}
 	if policy.GetOnly() {

@@ -239,7 +239,7 @@ split changes nothing.`,
 		if err != nil {
 			return err
 		}
-		resp, err := ask(cmd, cluster, api.AdminClient.Split, &api.SplitRequest{Key: key})
+		resp, err := askOnce(cmd, cluster, api.AdminClient.Split, &api.SplitRequest{Key: key})
 		if err != nil {
 			return err
 		}

@@ -29,7 +29,7 @@ undoes a split that 'init' or 'range split' made, but none that a placement need
 		if err != nil {
 			return err
 		}
-		resp, err := ask(cmd, cluster, api.AdminClient.Merge, &api.MergeRequest{Key: key})
+		resp, err := askOnce(cmd, cluster, api.AdminClient.Merge, &api.MergeRequest{Key: key})
 		if err != nil {
 			return err
 		}
