@@ -18,8 +18,8 @@ const maxCallers = 1024
 // refill each period. Past that its records are only counted.
 type allowance struct{ burst, refill int }
 
-// A caller that is refused all day writes three records a period, or about 8 MB. Deletes have no
-// allowance, because each is committed with a record of its own.
+// A caller that is refused all day writes three records a period, or about 8 MB. What is committed
+// needs no allowance, because each has a record of its own.
 var allowances = map[Kind]allowance{Command: {10_000, 1000}, Query: {200, 10}, Refusal: {200, 1}}
 
 // textPerRecord is how many bytes of a caller's text count as one more record.

@@ -32,7 +32,7 @@ import (
 // maxKnown bounds the connections whose callers are remembered. It is twice the gRPC connections that a node takes.
 const maxKnown = 8192
 
-// Guard is safe for concurrent use. Only Intercept, InterceptStream, BeginPage and RecordDeletes ever wait.
+// Guard is safe for concurrent use. Only Intercept, InterceptStream, BeginPage and what CheckRequest returns ever wait.
 type Guard struct {
 	// keyring is nil without TLS, when every caller is trusted as an admin.
 	keyring *certs.Keyring
@@ -130,13 +130,12 @@ func (g *Guard) RefusedConnection(from net.Addr, cert *x509.Certificate, why err
 
 var errSystemSpace = errors.New("permission denied: only nodes may use the system space")
 
-// CheckRequest says why a caller may not send a request for keys. If it may, CheckRequest returns the
-// spans that the request could delete, and the request must not run until RecordDeletes has taken them.
-func (g *Guard) CheckRequest(who *auth.Caller, req *api.Request) (deletes []keys.Span, _ error) {
+// CheckRequest says why a caller may not send a request for keys. If it may, and record is
+// not nil, the request must not run until record has succeeded. That waits for the audit log's disk.
+func (g *Guard) CheckRequest(who *auth.Caller, req *api.Request) (record func(context.Context) error, _ error) {
 	g.meter.Observe(who, req)
 	if who.InLedger {
-		g.recordRuleChange(who, req)
-		return nil, nil // Its call has been checked, and must not be stopped half way.
+		return g.recording(who, req, nil), nil // Its call has been checked, and must not be stopped half way.
 	}
 	if req.Space != api.Space_SPACE_USER {
 		return nil, g.refused(who, "request", errSystemSpace)
@@ -149,40 +148,51 @@ func (g *Guard) CheckRequest(who *auth.Caller, req *api.Request) (deletes []keys
 		return nil, g.refused(who, "request", err)
 	}
 	who.Narrow(batch.LedgerOpOf(req.Batch))
-	if g.recordRuleChange(who, req); len(deletes) == 0 || malformed(req) {
-		return nil, nil
-	}
-	return deletes, nil
+	return g.recording(who, req, deletes), nil
 }
 
-// recordTimeout is how long a delete waits for its record, before its client is sent to another node.
+// recordTimeout is how long a request waits for its record, before its client is sent to another node.
 // An operator's call is not retried by itself, so it waits as long as its caller does.
 const recordTimeout = 5 * time.Second
 
-// RecordDeletes returns once the audit log has the spans on disk. After an error they must not be deleted.
-func (g *Guard) RecordDeletes(ctx context.Context, who *auth.Caller, deletes []keys.Span) error {
-	ctx, cancel := context.WithTimeout(ctx, recordTimeout)
-	defer cancel()
-	byKind, seen := map[audit.Kind][]audit.Record{}, map[audit.Record]bool{}
-	for _, span := range deletes {
-		kind := audit.SpanDelete
-		if !span.Contains(span.Start) || keys.GroupSpan(span.Start).Covers(span) {
-			kind = audit.GroupDelete
-		}
-		if r := recordOf(kind, who, "delete", auth.Brief(span), nil); !seen[r] {
-			byKind[kind], seen[r] = append(byKind[kind], r), true
-		}
+// recording returns the wait for the records of a request that could delete the given spans, or nil if it needs none.
+func (g *Guard) recording(who *auth.Caller, req *api.Request, deletes []keys.Span) func(context.Context) error {
+	op := batch.LedgerOpOf(req.Batch)
+	g.countReversal(who, op)
+	changes := ruleChanges(who, op)
+	if len(changes)+len(deletes) == 0 || malformed(req) {
+		return nil
 	}
-	for _, records := range byKind {
-		if err := g.log.Commit(ctx, records...); err != nil {
-			return g.refused(who, "delete", err)
+	return func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, recordTimeout)
+		defer cancel()
+		inGroups, wider := recordsOfDeletes(who, deletes)
+		for _, records := range [][]audit.Record{changes, inGroups, wider} {
+			if err := g.log.Commit(ctx, records...); err != nil {
+				return g.refused(who, records[0].Action, err)
+			}
 		}
+		return nil
 	}
-	return nil
 }
 
-// malformed reports whether the store is sure to refuse req, which must then not be recorded as a
-// delete. It leaves out the fields that a router may drop, since the request could pass without them.
+// recordsOfDeletes returns one record for each different span, by whether it is within a key group.
+func recordsOfDeletes(who *auth.Caller, deletes []keys.Span) (inGroups, wider []audit.Record) {
+	seen := map[audit.Record]bool{}
+	for _, span := range deletes {
+		kind, records := audit.SpanDelete, &wider
+		if !span.Contains(span.Start) || keys.GroupSpan(span.Start).Covers(span) {
+			kind, records = audit.GroupDelete, &inGroups
+		}
+		if r := recordOf(kind, who, "delete", auth.Brief(span), nil); !seen[r] {
+			*records, seen[r] = append(*records, r), true
+		}
+	}
+	return inGroups, wider
+}
+
+// malformed reports whether the store is sure to refuse req, which must then not be
+// recorded. It leaves out the fields that a router may drop, since the request could pass without them.
 func malformed(req *api.Request) bool {
 	_, err := batch.Check(&api.Request{Batch: req.Batch, Id: req.Id})
 	return err != nil

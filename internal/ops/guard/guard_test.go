@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/net/certs"
 	"tallybrook.example/leasekeeper/internal/ops/audit"
 	"tallybrook.example/leasekeeper/internal/ops/traffic"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/internal/rules/auth"
 )
 
@@ -25,6 +27,10 @@ func deleting(start, end string) *api.Request {
 
 // recordsOf returns what the audit log has after one client's requests and a power cut.
 func recordsOf(t *testing.T, requests ...*api.Request) []*api.AuditRecord {
+	return recordsOfCaller(t, &auth.Caller{Name: "reports", Key: auth.KeyID{1}, Role: auth.Client, Addr: "10.0.7.3:53196"}, requests...)
+}
+
+func recordsOfCaller(t *testing.T, who *auth.Caller, requests ...*api.Request) []*api.AuditRecord {
 	fs := vfs.NewCrashableMem()
 	log := audit.New(audit.Config{FS: fs, Dir: "/audit", Node: "n1.example.com:7001"})
 	ctx, cancel := context.WithCancel(t.Context())
@@ -33,11 +39,10 @@ func recordsOf(t *testing.T, requests ...*api.Request) []*api.AuditRecord {
 	defer running.Wait()
 	defer cancel()
 	g := New(nil, log, traffic.NewMeter(time.Now()), func() bool { return true })
-	who := &auth.Caller{Name: "reports", Key: auth.KeyID{1}, Role: auth.Client, Addr: "10.0.7.3:53196"}
 	for _, req := range requests {
-		deletes, err := g.CheckRequest(who, req)
-		if err == nil {
-			err = g.RecordDeletes(ctx, who, deletes)
+		record, err := g.CheckRequest(who, req)
+		if record != nil {
+			err = record(ctx)
 		}
 		if err != nil {
 			t.Fatal(err)
@@ -77,6 +82,33 @@ func TestEveryDeleteOfABurstOutlastsAPowerCut(t *testing.T) {
 	}
 	if got := recordsOf(t, burst...); len(got) != len(burst) {
 		t.Errorf("the log has %d records of %d", len(got), len(burst))
+	}
+}
+
+func TestEveryChangeOfTheLedgersRulesOutlastsAPowerCut(t *testing.T) {
+	whole := func(key string, call *api.LedgerCall) *api.Request {
+		op := &api.LedgerOp{Account: []byte(key), Call: &api.LedgerOp_Whole{Whole: call}}
+		return &api.Request{Batch: &api.Batch{ThenOps: []*api.Op{{Op: &api.Op_Ledger{Ledger: op}}}}}
+	}
+	rules := func(call *api.RulesCall) *api.Request {
+		return whole("east/{00000042}", &api.LedgerCall{Call: &api.LedgerCall_Rules{Rules: call}})
+	}
+	books := func(call *api.BooksCall) *api.Request {
+		return whole(account.BooksKey, &api.LedgerCall{Call: &api.LedgerCall_Books{Books: call}})
+	}
+	retention := &api.LedgerCall{Call: &api.LedgerCall_Retention{Retention: &api.RetentionCall{Set: &api.RetentionPolicy{Prefix: "east/"}}}}
+	for _, throughService := range []bool{false, true} {
+		var got []string
+		for _, r := range recordsOfCaller(t, &auth.Caller{Role: auth.Admin, InLedger: throughService},
+			rules(new(api.RulesCall)), books(new(api.BooksCall)), // These only read.
+			rules(&api.RulesCall{Turn: 1}), rules(&api.RulesCall{Turn: 2}), rules(&api.RulesCall{Turn: 3}), rules(&api.RulesCall{Floor: new(int64(-5)), Lowers: true}),
+			books(&api.BooksCall{Set: &api.SetBooksRequest{Strict: new(true)}}), whole(account.RetentionKey, retention), books(&api.BooksCall{Close: 20_000}),
+		) {
+			got = append(got, strings.TrimPrefix(r.Action, "Ledger/"))
+		}
+		if want := "[FreezeAccount UnfreezeAccount FreezeAccount LowerFloor SetBooks SetRetention ClosePeriod]"; fmt.Sprint(got) != want {
+			t.Errorf("with the service %v, the log has %v, want %s", throughService, got, want)
+		}
 	}
 }
 

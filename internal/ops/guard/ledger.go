@@ -13,7 +13,6 @@ import (
 	"tallybrook.example/leasekeeper/internal/ledgerapi"
 	"tallybrook.example/leasekeeper/internal/ops/audit"
 	"tallybrook.example/leasekeeper/internal/rules/auth"
-	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/ledger"
 )
 
@@ -42,10 +41,19 @@ type batchStream struct {
 
 func (s batchStream) Context() context.Context { return s.ctx }
 
-// recordRuleChange records a request that changes the books or an account's rules, or reverses a payment, whichever API it has come by.
-func (g *Guard) recordRuleChange(who *auth.Caller, req *api.Request) {
-	op := batch.LedgerOpOf(req.Batch)
-	record := func(method, detail string) { g.log.Count(recordOf(audit.Command, who, actionOf(method), detail, nil)) }
+// countReversal waits for no disk, since a reversal is a payment and has its entries. With no
+// detail, a caller's reversals are counted together, and cannot push out all else. op may be nil.
+func (g *Guard) countReversal(who *auth.Caller, op *api.LedgerOp) {
+	if op.GetWhole().GetTransfer().GetTerms().GetReverses() != nil {
+		g.log.Count(recordOf(audit.Command, who, actionOf(api.Ledger_Reverse_FullMethodName), "", nil))
+	}
+}
+
+// ruleChanges returns the records of a call that changes the books or an account's rules, whichever API it has come by. op may be nil.
+func ruleChanges(who *auth.Caller, op *api.LedgerOp) (records []audit.Record) {
+	record := func(method, detail string) {
+		records = append(records, recordOf(audit.Command, who, actionOf(method), detail, nil))
+	}
 	switch call := op.GetWhole().GetCall().(type) {
 	case *api.LedgerCall_Books:
 		if set := call.Books.GetSet(); set != nil {
@@ -58,11 +66,6 @@ func (g *Guard) recordRuleChange(who *auth.Caller, req *api.Request) {
 		if set := call.Retention.GetSet(); set != nil {
 			record(api.Ledger_SetRetention_FullMethodName, describe(auth.Command, set))
 		}
-	case *api.LedgerCall_Transfer:
-		// With no detail, a caller's reversals are counted together, and cannot push out all else.
-		if call.Transfer.GetTerms().GetReverses() != nil {
-			record(api.Ledger_Reverse_FullMethodName, "")
-		}
 	case *api.LedgerCall_Rules:
 		if turn := call.Rules.GetTurn(); turn%2 != 0 {
 			record(api.Ledger_FreezeAccount_FullMethodName, keys.Text(op.Account))
@@ -74,4 +77,5 @@ func (g *Guard) recordRuleChange(who *auth.Caller, req *api.Request) {
 			record(api.Ledger_LowerFloor_FullMethodName, fmt.Sprintf("%s floor:%d", keys.Text(op.Account), call.Rules.GetFloor()))
 		}
 	}
+	return records
 }
