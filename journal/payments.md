@@ -34,6 +34,8 @@ Both are *claims*: an ordinary part that puts one key, on condition that it is u
 
 The lookup of a reference first told any Go client the account and the ID, on the ground that using them takes a right. But references such as `order:1001` are easy to guess, so one tenant could list another's accounts.
 The guard now writes the caller's prefixes into the call, and the node that reads the key refuses a link outside them. That node has no guard, so this refusal is not in the audit log. The service's is.
+The service still read the payment with the node's rights and checked the result, so a damaged, lost or retired foreign account was named by the read's error, and a refused reversal could name a third leg. It now checks each account before it reads it.
+Rewriting the errors by their kind was the other option, and would have missed the next new one. Any refusal on the way from a reference gets the same words, since a mended reference can lead through the caller's own leg.
 
 A refused claim stays refused, so it is recorded as a closed account is, and leaves the ID free. That showed an older gap: a freeze could hide such a recorded answer from a repeat.
 

@@ -48,37 +48,59 @@ type Reversal struct {
 //
 // A post gets ErrInvalid, and so does a transfer from before the upgrade from release 0.4 was final, which has no record.
 func (l *Ledger) GetTransfer(ctx context.Context, m Merchant, id string) (Payment, error) {
-	if err := m.checkID(id); err != nil {
-		return Payment{}, err
-	} else if err := l.needDates(ctx); err != nil {
-		return Payment{}, err
-	}
-	return l.follow(ctx, &api.TransferLink{Account: m.group(), Id: []byte(id)})
+	return Server{l}.GetTransfer(ctx, m, id, anyAccount)
 }
 
 // GetTransferByRef is GetTransfer for the payment that has a reference.
 func (l *Ledger) GetTransferByRef(ctx context.Context, ref string) (Payment, error) {
+	return Server{l}.GetTransferByRef(ctx, ref, anyAccount)
+}
+
+// anyAccount leaves it to the store to refuse a read.
+func anyAccount(Merchant) error { return nil }
+
+// GetTransfer is the ledger's, for a caller that has fewer rights. An account is read only if mayRead returns
+// nil for it. A check of the result would come too late, since an error of the read can tell of the account.
+func (s Server) GetTransfer(ctx context.Context, m Merchant, id string, mayRead func(Merchant) error) (Payment, error) {
+	if err := m.checkID(id); err != nil {
+		return Payment{}, err
+	} else if err := s.l.needDates(ctx); err != nil {
+		return Payment{}, err
+	}
+	return s.l.follow(ctx, &api.TransferLink{Account: m.group(), Id: []byte(id)}, mayRead)
+}
+
+var errForeignRef = &failure{bitsOf(client.ErrDenied), account.ForeignRef}
+
+// GetTransferByRef is GetTransfer for the payment that has a reference. No refusal names an account.
+func (s Server) GetTransferByRef(ctx context.Context, ref string, mayRead func(Merchant) error) (Payment, error) {
 	if err := checkRef(ref); err != nil {
 		return Payment{}, err
-	} else if err := l.needDates(ctx); err != nil {
+	} else if err := s.l.needDates(ctx); err != nil {
 		return Payment{}, err
 	}
 	// This is always left to a node, since few callers may read the keys of references.
 	op := &api.LedgerOp{Account: []byte(account.RefKey(ref)), Call: &api.LedgerOp_Whole{Whole: &api.LedgerCall{Call: &api.LedgerCall_FindRef{FindRef: new(api.FindRefCall)}}}}
-	result, err := l.kv.Do(ctx, batchOf(ctx, op))
+	result, err := s.l.kv.Do(ctx, batchOf(ctx, op))
 	found, _, err := outcomeOf(op, result, err)
 	if err != nil {
 		return Payment{}, err
 	}
-	return l.follow(ctx, found.Reply.GetFound().GetLink())
+	p, err := s.l.follow(ctx, found.Reply.GetFound().GetLink(), mayRead)
+	if errors.Is(err, client.ErrDenied) {
+		err = errForeignRef
+	}
+	return p, err
 }
 
 // follow returns the payment to which a link leads. That is either at home, or one link further.
-func (l *Ledger) follow(ctx context.Context, link *api.TransferLink) (Payment, error) {
+func (l *Ledger) follow(ctx context.Context, link *api.TransferLink, mayRead func(Merchant) error) (Payment, error) {
 	for hops := 0; account.IsGroup(link.GetAccount()); hops++ {
 		m, call, reply := merchantOfGroup(link.Account), &api.FindCall{Id: link.Id, Name: link.Name}, new(api.LedgerReply)
-		var err error
-		if l.delegates() {
+		err := mayRead(m)
+		if err != nil {
+			return Payment{}, err
+		} else if l.delegates() {
 			reply, _, err = l.call(ctx, m, &api.LedgerCall{Call: &api.LedgerCall_Find{Find: call}})
 		} else {
 			err = l.find(ctx, m, call, reply)
@@ -183,7 +205,7 @@ func (s Server) findRef(ctx context.Context, key []byte, call *api.FindRefCall) 
 	}
 	link, err := linkIn(kv)
 	if err == nil && call.Restricted && !slices.ContainsFunc(call.Prefixes, func(prefix []byte) bool { return bytes.HasPrefix(link.Account, prefix) }) {
-		return nil, &failure{bitsOf(client.ErrDenied), account.ForeignRef}
+		return nil, errForeignRef
 	}
 	return &api.FoundTransfer{Link: link}, err
 }

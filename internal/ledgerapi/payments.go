@@ -2,14 +2,12 @@ package ledgerapi
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/api"
-	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/ledger"
 )
 
@@ -20,11 +18,6 @@ func (s *Service) GetTransfer(ctx context.Context, req *api.GetTransferRequest) 
 		if err != nil {
 			return nil, err
 		}
-		if err := mayCall(ctx, api.Ledger_GetTransfer_FullMethodName, &api.GetTransferRequest{Merchant: Merchant(p.Home)}); err != nil && req.Ref != "" {
-			return nil, denial{errors.New(account.ForeignRef)}
-		} else if err != nil {
-			return nil, err
-		}
 		return payment(p), nil
 	})
 }
@@ -33,13 +26,13 @@ func (s *Service) find(ctx context.Context, req *api.GetTransferRequest) (ledger
 	if req.Ref != "" && (req.Merchant != nil || req.Id != "") {
 		return ledger.Payment{}, fmt.Errorf("%w: give either a reference, or an account and an ID", ledger.ErrInvalid)
 	} else if req.Ref != "" {
-		return s.books.GetTransferByRef(ctx, req.Ref)
+		return ledger.NewServer(s.books).GetTransferByRef(ctx, req.Ref, mayRead(ctx))
 	}
 	m, err := merchantOf(req.Merchant)
 	if err != nil {
 		return ledger.Payment{}, err
 	}
-	return s.books.GetTransfer(ctx, m, req.Id)
+	return ledger.NewServer(s.books).GetTransfer(ctx, m, req.Id, mayRead(ctx))
 }
 
 // Reverse is ledger.Reverse.
@@ -49,7 +42,7 @@ func (s *Service) Reverse(ctx context.Context, req *api.ReverseRequest) (*api.Re
 		if err != nil {
 			return nil, err
 		}
-		original, err := s.books.GetTransfer(ctx, m, req.Of)
+		original, err := ledger.NewServer(s.books).GetTransfer(ctx, m, req.Of, mayRead(ctx))
 		if err != nil {
 			return nil, err
 		} else if len(t.Legs) == 0 {
@@ -64,6 +57,13 @@ func (s *Service) Reverse(ctx context.Context, req *api.ReverseRequest) (*api.Re
 		resp.Receipts = posted.Receipts
 		return resp, err
 	})
+}
+
+// mayRead returns the check of each account to which the lookup of a payment leads the caller in ctx.
+func mayRead(ctx context.Context) func(ledger.Merchant) error {
+	return func(m ledger.Merchant) error {
+		return mayCall(ctx, api.Ledger_GetTransfer_FullMethodName, &api.GetTransferRequest{Merchant: Merchant(m)})
+	}
 }
 
 // mayCall returns why the caller in ctx may not make a call, or nil.

@@ -96,6 +96,54 @@ func TestAPaymentIsShownAndReversedOnlyWithTheRightsToItsAccounts(t *testing.T) 
 	})
 }
 
+func TestNoErrorTellsOfAForeignAccountToWhichAPaymentLeads(t *testing.T) {
+	t.Parallel()
+	s, ctx := newSecured(t), t.Context()
+	dial := func(who holder) *client.Client {
+		kv := value(client.Dial(ctx, []string{s.nodes[0].cfg.Addr}, client.Options{TLS: who.Dialing()}))
+		t.Cleanup(func() { must(t, kv.Close()) })
+		return kv
+	}
+	kv, checkout := dial(s.admin), s.issue("checkout", certs.Client, auth.Grant{Right: auth.LedgerWrite, Prefix: "east/"})
+	operator, shop := ledger.New(kv), ledger.Merchant{Region: "east", Number: 1}
+	home, third := ledger.Merchant{Region: "west", Number: 2}, ledger.Merchant{Region: "central", Number: 3}
+	for _, m := range []ledger.Merchant{shop, home, third} {
+		value(operator.Open(ctx, m, "EUR"))
+	}
+	legs := []ledger.Leg{{Merchant: home, Amount: -10}, {Merchant: third, Amount: 1}, {Merchant: shop, Amount: 9}}
+	value(operator.Transfer(ctx, ledger.Transfer{ID: "sale", Refs: []string{"home", "mended"}, Legs: legs}))
+	// A repeat that mends a lost reference has it lead to the repeat's first leg, which here is the caller's own.
+	value(kv.Delete(ctx, account.RefKey("mended")))
+	slices.Reverse(legs)
+	value(operator.Transfer(ctx, ledger.Transfer{ID: "sale", Refs: []string{"home", "mended"}, Legs: legs}))
+
+	service := api.NewLedgerClient(s.conn(checkout.Dialing, 0))
+	programs := []*ledger.Ledger{ledger.New(dial(checkout)), ledger.New(dial(s.issue("raw", certs.Client, auth.Grant{Right: auth.Write, Prefix: "east/"})))}
+	look := func(state string) {
+		for _, ref := range []string{"home", "mended"} {
+			for i, err := range []error{
+				second(service.GetTransfer(ctx, &api.GetTransferRequest{Ref: ref})), second(programs[0].GetTransferByRef(ctx, ref)), second(programs[1].GetTransferByRef(ctx, ref)),
+			} {
+				if !strings.HasSuffix(fmt.Sprint(err), account.ForeignRef) || strings.Contains(err.Error(), home.Region) {
+					t.Errorf("with a %s account, lookup %d of %q got %v", state, i, ref, err)
+				}
+			}
+		}
+		// The caller's own leg names the first leg's account, and nothing more.
+		for i, err := range []error{
+			second(service.GetTransfer(ctx, &api.GetTransferRequest{Merchant: ledgerapi.Merchant(shop), Id: "sale"})),
+			second(service.Reverse(ctx, &api.ReverseRequest{Merchant: ledgerapi.Merchant(shop), Of: "sale", Transfer: &api.LedgerTransferRequest{Id: "back"}})),
+		} {
+			if status.Code(err) != codes.PermissionDenied || strings.Contains(err.Error(), third.Region) {
+				t.Errorf("with a %s account, call %d by ID got %v", state, i, err)
+			}
+		}
+	}
+	look("sound")
+	value(kv.DeleteRange(ctx, client.Prefix(home.String()+"/e/")))
+	look("damaged")
+}
+
 func TestABatchOfLargePaymentsIsAnsweredWithinTheDefaultLimitOfGRPC(t *testing.T) {
 	t.Parallel()
 	s, ctx := newSecured(t), t.Context()
