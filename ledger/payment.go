@@ -100,7 +100,8 @@ func (l *Ledger) follow(ctx context.Context, link *api.TransferLink, mayRead fun
 		err := mayRead(m)
 		if err != nil {
 			return Payment{}, err
-		} else if l.delegates() {
+		}
+		if l.delegates() {
 			reply, _, err = l.call(ctx, m, &api.LedgerCall{Call: &api.LedgerCall_Find{Find: call}})
 		} else {
 			err = l.find(ctx, m, call, reply)
