@@ -172,6 +172,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} may have a copy of keys that belong only in other regions. Run: leasekeeper status"
 
+      - alert: LeasekeeperRetentionBlocked
+        expr: leasekeeper_retention_blocked > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot move old entries out of the cluster. Run: leasekeeper ledger retention status"
+
       - alert: LeasekeeperRepairStuck
         expr: leasekeeper_damaged_replicas > 0 and increase(leasekeeper_refills_total[10m]) == 0
         for: 10m

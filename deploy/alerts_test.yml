@@ -506,6 +506,19 @@ tests:
           - exp_labels: {severity: page, instance: stuck}
             exp_annotations: {summary: "stuck may have a copy of keys that belong only in other regions. Run: leasekeeper status"}
 
+  - name: retention may be blocked for a while
+    interval: 1m
+    input_series:
+      - {series: 'leasekeeper_retention_blocked{instance="brief"}', values: '1x20 0x15'}
+      - {series: 'leasekeeper_retention_blocked{instance="stuck"}', values: '1x35'}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: LeasekeeperRetentionBlocked, exp_alerts: []}
+      - eval_time: 31m
+        alertname: LeasekeeperRetentionBlocked
+        exp_alerts:
+          - exp_labels: {severity: ticket, instance: stuck}
+            exp_annotations: {summary: "stuck cannot move old entries out of the cluster. Run: leasekeeper ledger retention status"}
+
   - name: a long repair is fine while it makes progress
     interval: 1m
     input_series:

@@ -79,8 +79,8 @@ failure would leave with no caught-up majority, and those that have none now.
 
 With --check it succeeds only if all is well: every node is up, no key is lost,
 every key is in a range with five sound replicas and a lease at home, no node may
-have a copy of keys that belong only in other regions, and a cluster in three regions
-or more could lose any one.`,
+have a copy of keys that belong only in other regions, retention is not blocked, and
+a cluster in three regions or more could lose any one.`,
 		Example: `  leasekeeper status --addr 127.0.0.1:7001
   leasekeeper status --check --json`,
 		Args: arguments(0, 0),

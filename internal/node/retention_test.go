@@ -73,4 +73,14 @@ func TestOnlyAnAdminSetsRetentionAndEveryReaderReadsThrough(t *testing.T) {
 	if _, err := service.Reconcile(ctx, request); status.Code(err) != codes.Unavailable || mentions(err.Error(), "cold-unavailable: ") != nil {
 		t.Errorf("with no objects, reconciling got %v", err)
 	}
+
+	value(admin.Post(ctx, shop, ledger.Posting{ID: "after the loss", Amount: 1}))
+	eventually(t, func() error {
+		resp, err := api.NewAdminClient(s.conn(s.admin.Dialing, 0)).Status(ctx, new(api.StatusRequest))
+		shown := fmt.Sprint(resp.GetFindings())
+		for _, n := range s.nodes {
+			shown += page(s.admin.Dialing(), "https://"+n.cfg.HTTP+"/metrics")
+		}
+		return errors.Join(err, mentions(shown, "old entries cannot leave"), mentions(shown, "\nleasekeeper_retention_blocked 1\n"))
+	})
 }

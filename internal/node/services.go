@@ -103,7 +103,8 @@ func (m *member) newServers() (*transport.Servers, *admin.Service) {
 	local.OnConfirm, local.Disks = m.confirm, disks{&m.blockages, &m.space}
 	var operators *admin.Service
 	m.eraser = m.newEraser(func() *admin.Service { return operators })
-	local.Outside = m.eraser.Outside
+	local.Outside, local.RetentionBlocked = m.eraser.Outside, m.retention.Blocked
+	m.web.ShowRetention(m.retention.Blocked)
 	m.web.ShowOutside(func() int {
 		outside, _ := m.eraser.Outside()
 		return len(outside.Spans())

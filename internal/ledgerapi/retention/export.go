@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
@@ -147,8 +148,8 @@ func (e *export) ship(ctx context.Context) error {
 	if len(parcels) == 0 {
 		return nil
 	}
-	// A pass can take hours, and an operator who has changed the policy may already be emptying its place.
-	if now, err := e.load(ctx); err != nil || now.revision != e.under.revision {
+	// The node may have missed a change of the policy, and the operator may already be emptying the old place.
+	if now, err := e.load(ctx); err != nil || now.revision != e.under.revision || !proto.Equal(now.RetentionSettings, e.under.RetentionSettings) {
 		return cmp.Or(err, errSuperseded)
 	}
 	if err := e.store(ctx, name.String(), content); err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,13 +16,14 @@ import (
 	"tallybrook.example/leasekeeper/internal/admission"
 	"tallybrook.example/leasekeeper/internal/base/fanout"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/cluster/system"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/internal/storage/objects"
 	"tallybrook.example/leasekeeper/ledger"
 )
 
 const (
-	// lookEvery is how often a node reads the settings, and looks for ranges that are due. The node that
-	// changes the settings tells the others, so this matters only after a restore, or for a node that was away.
+	// lookEvery is how often a node looks for ranges that are due, and reminds another of the settings.
 	lookEvery = time.Minute
 	// firstLook leaves a node that has just started to take its leases.
 	firstLook = 5 * time.Second
@@ -110,6 +112,13 @@ func passEvery(p *api.RetentionPolicy) time.Duration {
 
 // Run retires entries until ctx ends.
 func (k *Keeper) Run(ctx context.Context) {
+	var reminding sync.WaitGroup // A pass can take hours.
+	defer reminding.Wait()
+	reminding.Go(func() {
+		for system.Pause(ctx, lookEvery) {
+			k.remind(ctx, rand.IntN)
+		}
+	})
 	for pause := firstLook; ; {
 		select {
 		case <-ctx.Done():
@@ -129,15 +138,42 @@ func (k *Keeper) Run(ctx context.Context) {
 	}
 }
 
-// Pass retires what is due in the ranges that the node holds. Calls must not overlap.
-func (k *Keeper) Pass(ctx context.Context) {
-	was := k.last.Load()
-	s, err := k.load(ctx)
-	if err != nil {
-		k.last.Store(&outcome{was.revision, was.passed, fmt.Sprintf("cannot read the policies: %v", err)})
+// remind has one node, which draw picks, read the settings if it knows another revision. The node that changes them tells
+// all, so this is for one that was away or has restarted. If each read the key instead, its holder's work would grow with the cluster.
+func (k *Keeper) remind(ctx context.Context, draw func(n int) int) {
+	revision := k.settings.Load().revision
+	if revision == 0 {
 		return
 	}
-	now, held, passed := k.cfg.Now(), k.cfg.Held(), map[share]time.Time{}
+	if others := slices.DeleteFunc(k.cfg.Nodes(), func(id ranges.NodeID) bool { return id == k.cfg.Node }); len(others) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, askFor)
+		defer cancel()
+		_, _ = k.cfg.Ask(ctx, others[draw(len(others))], &api.RetentionReportRequest{Revision: revision}) // Its turn will come again.
+	}
+}
+
+// Blocked reports whether the node's last pass under the present policies has met an obstacle.
+func (k *Keeper) Blocked() bool {
+	last := k.last.Load()
+	return last.obstacle != "" && last.revision != 0 && last.revision == k.settings.Load().revision
+}
+
+// hasSettings reports whether a range has the key of the settings.
+func hasSettings(desc *ranges.Descriptor) bool {
+	return desc.Space == api.Space_SPACE_USER && desc.Span.Contains([]byte(account.RetentionKey))
+}
+
+// Pass retires what is due in the ranges that the node holds. Calls must not overlap.
+func (k *Keeper) Pass(ctx context.Context) {
+	was, held := k.last.Load(), k.cfg.Held()
+	// After a restore, or a restart of every node, the key's holder is the first to know the settings.
+	if slices.ContainsFunc(held, hasSettings) {
+		if _, err := k.load(ctx); err != nil {
+			k.last.Store(&outcome{was.revision, was.passed, fmt.Sprintf("cannot read the policies: %v", err)})
+			return
+		}
+	}
+	s, now, passed := k.settings.Load(), k.cfg.Now(), map[share]time.Time{}
 	next := &outcome{revision: s.revision, passed: now}
 	for _, policy := range s.Policies {
 		shares, due := sharesOf(policy, held), []client.Span(nil)

@@ -12,7 +12,10 @@ import (
 	"testing"
 	"time"
 
+	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/base/keys"
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/account"
 	"tallybrook.example/leasekeeper/ledger"
 )
@@ -141,13 +144,68 @@ func TestNothingLeavesThroughABucketThatMisbehaves(t *testing.T) {
 		w.advance(2 * time.Hour)
 		w.nodes[0].fault.Store(&fault)
 		w.nodes[0].Pass(t.Context())
-		if status := must(w.books.Retention(t.Context()))(t).Nodes[0]; w.storedBytes("}/left/retired") > 0 || status.Obstacle == "" || !status.Passed.IsZero() {
+		if status := must(w.books.Retention(t.Context()))(t).Nodes[0]; w.storedBytes("}/left/retired") > 0 || status.Obstacle == "" || !w.nodes[0].Blocked() || !status.Passed.IsZero() {
 			t.Errorf("with %+v, the status is %+v", fault, status)
 		}
 		w.nodes[0].fault.Store(new(bucketFault))
-		if w.pass(); w.nodes[0].entries.Load() != 4 {
+		if w.pass(); w.nodes[0].entries.Load() != 4 || w.nodes[0].Blocked() {
 			t.Errorf("after %+v, the next pass has not caught up", fault)
 		}
+	}
+}
+
+// restartInEast replaces the second node by one that knows no settings, and does not hold their key.
+func (w *world) restartInEast() *node {
+	w.nodes[1] = w.newNode(2)
+	w.nodes[1].cfg.Held = func() []*ranges.Descriptor {
+		return []*ranges.Descriptor{{Space: api.Space_SPACE_USER, Span: keys.Prefix([]byte("east/"))}}
+	}
+	return w.nodes[1]
+}
+
+func first(int) int { return 0 }
+
+func TestOnlyTheHolderOfTheSettingsPollsThemAndTheOthersAreReminded(t *testing.T) {
+	t.Parallel()
+	w, ctx := newWorld(t, 2), t.Context()
+	w.fill(shop, 5, 0)
+	w.nodes[0].cfg.Ask = nil // With no policy, no node calls another.
+	w.nodes[0].remind(ctx, first)
+	w.nodes[0] = w.newNode(1)
+	w.keep("", time.Hour)
+	w.advance(2 * time.Hour)
+
+	w.nodes[0] = w.newNode(1)
+	w.nodes[0].cfg.Held = func() []*ranges.Descriptor {
+		return []*ranges.Descriptor{{Space: api.Space_SPACE_USER, Span: keys.Prefix([]byte("_ledger/"))}}
+	}
+	other := w.restartInEast()
+	if other.Pass(ctx); other.requests.Load() != 0 {
+		t.Errorf("a node that knows no policy has sent %d requests", other.requests.Load())
+	}
+	w.pass()
+	for range 3 {
+		w.nodes[0].remind(ctx, first)
+	}
+	if other.requests.Load() != 1 {
+		t.Errorf("three reminders have caused %d reads", other.requests.Load())
+	}
+	if other.Pass(ctx); other.entries.Load() != 4 {
+		t.Errorf("once reminded, the node has retired %d entries", other.entries.Load())
+	}
+}
+
+func TestANodeThatHasMissedAChangeRetiresNothingUnderTheOldPolicy(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 2)
+	other := w.restartInEast()
+	w.fill(shop, 5, 0)
+	w.keep("", time.Hour)
+	w.nodes = w.nodes[:1]
+	w.keep("", 10*day)
+	w.advance(2 * time.Hour)
+	if other.Pass(t.Context()); other.entries.Load() != 0 || len(w.objects()) != 0 || other.Blocked() {
+		t.Errorf("it has retired %d entries to %v, and blocked is %v", other.entries.Load(), w.objects(), other.Blocked())
 	}
 }
 

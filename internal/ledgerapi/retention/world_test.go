@@ -56,6 +56,8 @@ type node struct {
 	// fault is what the bucket does wrong, and uses counts its reads and writes.
 	fault atomic.Pointer[bucketFault]
 	uses  atomic.Int64
+	// requests counts those to the store.
+	requests atomic.Int64
 }
 
 // typed has the ledger use its own operations.
@@ -88,6 +90,7 @@ func (w *world) newNode(id ranges.NodeID) *node {
 	n.life.Store(math.MaxInt64)
 	n.fault.Store(new(bucketFault))
 	kv := typed{client.Through(func(_ context.Context, req *api.Request) (*api.Response, error) {
+		n.requests.Add(1)
 		if shape, _ := batch.Check(req); shape.Writes {
 			switch life := n.life.Add(-1); {
 			case life < 0:

@@ -49,6 +49,8 @@ type Local struct {
 	Disks Disks
 	// Outside may be set before the first call, to residency.Eraser's.
 	Outside func() (_ *keys.Set, doing string)
+	// RetentionBlocked may be set before the first call, to retention.Keeper's Blocked.
+	RetentionBlocked func() bool
 
 	node  ranges.NodeID
 	store Store
@@ -60,7 +62,7 @@ type Local struct {
 
 // NewLocal returns the service of the given node.
 func NewLocal(node ranges.NodeID, s Store, view func() *membership.View) *Local {
-	return &Local{node: node, store: s, view: view, reporting: make(chan struct{}, 1), Disks: unknownDisks{}, Outside: nothingOutside}
+	return &Local{node: node, store: s, view: view, reporting: make(chan struct{}, 1), Disks: unknownDisks{}, Outside: nothingOutside, RetentionBlocked: func() bool { return false }}
 }
 
 // await returns what start hands to its callback, unless ctx ends first.
@@ -106,6 +108,10 @@ func (l *Local) Survey(ctx context.Context, req *api.SurveyRequest) (*api.Survey
 	summing := req.GetQuestion() == api.SurveyQuestion_SURVEY_QUESTION_STATUS
 	if summing {
 		findings.merge(ailments(l.node, now))
+		if l.RetentionBlocked() {
+			// The nodes' reasons differ in their objects' names, and would each take a line.
+			findings.merge([]*api.RangeGroup{{Reason: "old entries cannot leave the cluster: see 'leasekeeper ledger retention status'"}})
+		}
 		resp.Waiting = EncodeWaiting(now.Waiting)
 	}
 	if summing || req.GetConfined() {

@@ -28,6 +28,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 	c.collectFeeds(out)
 	c.collectBackup(out)
 	c.collectResidency(out)
+	c.collectRetention(out)
 	counter := func(name, help string, value uint64) {
 		out <- prometheus.MustNewConstMetric(describe(name+"_total", help), prometheus.CounterValue, float64(value))
 	}
