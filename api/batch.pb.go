@@ -844,11 +844,7 @@ type Step struct {
 	// all posted in one write, as Vote.together says, or nothing changes.
 	Together []*Part `protobuf:"bytes,12,rep,name=together,proto3" json:"together,omitempty"`
 	// With VERB_INQUIRE: a node that is still driving the transaction for a caller says only that, in Vote.driven.
-	UnlessDriven bool `protobuf:"varint,13,opt,name=unless_driven,json=unlessDriven,proto3" json:"unless_driven,omitempty"`
-	// Only for a leg, and says that the step is the last of its phase. With VERB_PREPARE: all the other parts have voted
-	// yes, by commit_time and for days up to commit_day. A yes here then decides, so the leg commits in the same write.
-	// With VERB_COMMIT: all the other parts had committed by commit_time, so the leg is forgotten in the same write.
-	Last          bool `protobuf:"varint,14,opt,name=last,proto3" json:"last,omitempty"`
+	UnlessDriven  bool `protobuf:"varint,13,opt,name=unless_driven,json=unlessDriven,proto3" json:"unless_driven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,13 +980,6 @@ func (x *Step) GetTogether() []*Part {
 func (x *Step) GetUnlessDriven() bool {
 	if x != nil {
 		return x.UnlessDriven
-	}
-	return false
-}
-
-func (x *Step) GetLast() bool {
-	if x != nil {
-		return x.Last
 	}
 	return false
 }
@@ -2658,7 +2647,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x04Part\x12+\n" +
 	"\x05batch\x18\x01 \x01(\v2\x15.leasekeeper.v1.BatchR\x05batch\x12\x1c\n" +
 	"\tcommuting\x18\x02 \x01(\bR\tcommuting\x12\x1c\n" +
-	"\totherwise\x18\x03 \x01(\bR\totherwise\"\xc3\x04\n" +
+	"\totherwise\x18\x03 \x01(\bR\totherwise\"\xaf\x04\n" +
 	"\x04Step\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.leasekeeper.v1.VerbR\x04verb\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12\x16\n" +
@@ -2678,8 +2667,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\valso_forget\x18\v \x03(\v2\x18.leasekeeper.v1.PartNameR\n" +
 	"alsoForget\x120\n" +
 	"\btogether\x18\f \x03(\v2\x14.leasekeeper.v1.PartR\btogether\x12#\n" +
-	"\runless_driven\x18\r \x01(\bR\funlessDriven\x12\x12\n" +
-	"\x04last\x18\x0e \x01(\bR\x04last\"0\n" +
+	"\runless_driven\x18\r \x01(\bR\funlessDriven\"0\n" +
 	"\bPartName\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\"_\n" +

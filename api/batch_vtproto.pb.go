@@ -704,16 +704,6 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
-	if m.Last {
-		i--
-		if m.Last {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x70
-	}
 	if m.UnlessDriven {
 		i--
 		if m.UnlessDriven {
@@ -2637,9 +2627,6 @@ func (m *Step) SizeVT() (n int) {
 		}
 	}
 	if m.UnlessDriven {
-		n += 2
-	}
-	if m.Last {
 		n += 2
 	}
 	if len(m.ExpectedEpochs) > 0 {
@@ -4851,26 +4838,6 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UnlessDriven = bool(v != 0)
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Last", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Last = bool(v != 0)
 		case 130:
 			if wireType == 0 {
 				var v uint64
@@ -10287,26 +10254,6 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UnlessDriven = bool(v != 0)
-		case 14:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Last", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Last = bool(v != 0)
 		case 130:
 			if wireType == 0 {
 				var v uint64

@@ -161,7 +161,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [ledger-service](ledger-service.md) | The ledger from any language, failover by hedged calls, and ordered imports |
 | [ledger-at-the-holder](ledger-at-the-holder.md) | Typed calls, a tag in place of a request ID, and why transfers still run in most callers |
 | [storm-of-aborts](storm-of-aborts.md) | Why a backlog at a fee account aborted what waited in it, and how a holder tells a slow driver from a dead one |
-| [the-last-leg](the-last-leg.md) | What one transfer costs, a leg that commits as it votes, and why one entry for a whole batch gains little |
+| [the-last-leg](the-last-leg.md) | What one transfer costs, why no leg commits as it votes, and why one entry for a whole batch gains little |
 | [typed-legs](typed-legs.md) | Transfers that holders evaluate, one entry for the legs of a range, and why a transfer still costs five posts |
 | [books-that-close](books-that-close.md) | One effective date from the votes, sums by day at no cost to a post, and closed days in each range's state |
 | [payments](payments.md) | A record inside the entries, references and reversals as further parts, and holds that change |

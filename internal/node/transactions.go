@@ -20,7 +20,7 @@ func (m *member) newTransactionDriver() *transact.Driver {
 			m.transactions.Finish(record, onlyOverdue)
 		}
 	}
-	rangeOf := func(group []byte) ([]byte, bool) { return m.router.Whereabouts(group) }
+	rangeOf := func(group []byte) []byte { return m.router.RangeStart(group) }
 	return transact.New(transact.Config{Send: m.sendStep, RangeOf: rangeOf, Now: m.sampled().Now, KnowsTime: m.store.Peers.KnowsTime, Logger: m.log})
 }
 

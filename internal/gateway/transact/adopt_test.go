@@ -35,7 +35,6 @@ func TestAnOverdueLegIsLeftToItsDriverForAsLongAsThatIsAtWork(t *testing.T) {
 	}
 	driver.pending["PREPARE a/{00000000}"](declined())
 	driver.pending["PREPARE b/{00000001}"](yes())
-	driver.pending["ABORT b/{00000001}"](failure(api.Code_CODE_OUTCOME_UNKNOWN, ""))
 
 	holder.Finish(record, true)
 	holder.expectSent("INQUIRE a/{00000000}")

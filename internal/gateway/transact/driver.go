@@ -29,9 +29,8 @@ type Config struct {
 	// Send takes a request to its range's leaseholder, and retries for StepTimeout. It calls done
 	// once, perhaps before it returns, with a response that has a vote or an error.
 	Send func(req *api.Request, done func(*api.Response))
-	// RangeOf returns a name that a key group shares with the others of its range. It also reports whether
-	// the range's holder seems to be in another region. If it is nil, each group stands alone.
-	RangeOf func(group []byte) (name []byte, abroad bool)
+	// RangeOf returns a name that a key group shares with the others of its range. If it is nil, each group stands alone.
+	RangeOf func(group []byte) []byte
 	// Now returns the cluster's time. It is only this machine's while KnowsTime reports false.
 	Now       func() clock.Wall
 	KnowsTime func() bool
@@ -110,16 +109,14 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 		// No feed or backup has it, so it need follow nothing. Its votes would spread a reader's timestamp to others' writes.
 		r.caller.After = 0
 	}
-	if given.LastPartWaits {
-		r.last = len(groups) - 1
-	}
+	r.lastWaits = given.LastPartWaits
 	for i, part := range t.Parts {
 		r.parts[i].prepare = &api.Step{Part: part, Groups: groups, BeganUnixMilli: req.Id.UnixMilli - int64(given.WaitedMillis)}
 	}
 	if r.ofLegs = batch.LegOf(t.Parts[0]) != nil; r.ofLegs {
 		for i := range r.parts {
 			r.parts[i].leg = batch.LegOf(t.Parts[i]) != nil
-			r.parts[i].rangeName, r.parts[i].abroad = d.rangeOf(groups[i])
+			r.parts[i].rangeName = d.rangeOf(groups[i])
 		}
 	}
 	if r.together() {
@@ -136,13 +133,9 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 func (d *Driver) prepare(r *run, size int) {
 	r.began = d.cfg.Now()
 	d.mu.Lock()
-	if r.ofLegs && r.last == none {
-		r.last = d.lastLeg(r.parts)
-	}
 	for i := range r.parts {
-		if p := &r.parts[i]; i != r.last || r.ofLegs {
-			p.counted = true
-			d.intake.add(p.group, r.began)
+		if !r.waits(i) { // Otherwise its prepare may never be sent.
+			d.intake.add(r.parts[i].group, r.began)
 		}
 	}
 	d.mu.Unlock()

@@ -56,14 +56,6 @@ func (in intake) busy(groups [][]byte, ofLegs bool, now clock.Wall) []byte {
 	return nil
 }
 
-// awaited counts the votes that a group has yet to give.
-func (in intake) awaited(group []byte) int {
-	if v := in[string(group)]; v != nil {
-		return len(v.sent)
-	}
-	return 0
-}
-
 func (in intake) add(group []byte, at clock.Wall) {
 	v := in[string(group)]
 	if v == nil {
@@ -73,15 +65,13 @@ func (in intake) add(group []byte, at clock.Wall) {
 	v.sent = append(v.sent, at)
 }
 
-// remove takes the time that was given to add. The prepare has been answered, or else will never be sent.
-func (in intake) remove(group []byte, at clock.Wall, answered bool) {
+// answered takes the time that was given to add.
+func (in intake) answered(group []byte, at clock.Wall) {
 	v := in[string(group)]
 	if len(v.sent) == 1 {
 		delete(in, string(group))
 		return
 	}
 	copy(v.sent[1:], v.sent[:slices.Index(v.sent, at)]) // Few are before it, and thousands may follow.
-	if v.sent = v.sent[1:]; answered {
-		v.reached = max(v.reached, at)
-	}
+	v.sent, v.reached = v.sent[1:], max(v.reached, at)
 }

@@ -34,8 +34,6 @@ func newWilling(t *testing.T) *willing {
 			name, vote = "TOGETHER", new(api.Vote)
 		case len(step.Together) > 0:
 			name, vote = "TOGETHER", &api.Vote{Standing: txn.Refused, Together: []*api.BatchResult{result, result}}
-		case step.Last:
-			name, vote = fmt.Sprint(name, " last, on ", step.CommitDay), &api.Vote{Standing: txn.Committed, Result: result, Day: step.CommitDay}
 		case step.Verb == api.Verb_VERB_COMMIT:
 			name, vote = fmt.Sprint(name, " on ", step.CommitDay), &api.Vote{Standing: txn.Committed, Result: result}
 		case len(step.AlsoForget) > 0:
@@ -44,8 +42,7 @@ func newWilling(t *testing.T) *willing {
 		w.sent = append(w.sent, name)
 		done(&api.Response{Vote: vote})
 	}
-	rangeOf := func(group []byte) ([]byte, bool) { return regionOf(group), string(regionOf(group)) == "asia" }
-	w.Driver = New(Config{Send: send, RangeOf: rangeOf, Now: func() clock.Wall { return clock.Wall(time.Hour) }, Logger: slog.Default()})
+	w.Driver = New(Config{Send: send, RangeOf: regionOf, Now: func() clock.Wall { return clock.Wall(time.Hour) }, Logger: slog.Default()})
 	return w
 }
 
@@ -105,34 +102,4 @@ func TestLegsShareTheLatestDayAndAreForgottenInPassing(t *testing.T) {
 	w.expectSent("")
 	w.Flush()
 	w.expectSent("FORGET east forgetting 1, FORGET central forgetting 1, FORGET west forgetting 1")
-}
-
-func TestALegAbroadIsAskedLastAndIsTheOnlyOneLeftToForget(t *testing.T) {
-	w := newWilling(t)
-	w.transfer("asia", "central")
-	w.expectSent("PREPARE central, PREPARE asia last, on 7, COMMIT central last, on 7")
-	for range passingFlushes {
-		w.Flush()
-	}
-	if w.expectSent("FORGET asia forgetting 1"); len(w.intake) > 0 {
-		t.Errorf("%d groups are still awaited", len(w.intake))
-	}
-}
-
-func TestABusyAccountIsAskedLastAndSoIsAnyOnABusyNode(t *testing.T) {
-	s := newScripted(t)
-	for n := range busyCalls {
-		from, to, want := fmt.Sprint("a", n), fmt.Sprint("b", n), "PREPARE %[1]s/{00000000} PREPARE %[2]s/{00000001}"
-		switch {
-		case n < busyVotes:
-			from = "float"
-		case n == busyVotes:
-			from, want = "float", "PREPARE %[2]s/{00000001}"
-		case n == busyCalls-1:
-			want = "PREPARE %[1]s/{00000000}"
-		}
-		s.request = transferOf(n, from, to)
-		s.submit()
-		s.expectSent(fmt.Sprintf(want, from, to))
-	}
 }

@@ -31,8 +31,7 @@ func unreachable(failure *api.Error) bool {
 // noteOutage follows a run that could not be finished without the given groups.
 func (d *Driver) noteOutage(who identity, groups [][]byte) {
 	for _, group := range groups {
-		name, _ := d.rangeOf(group)
-		o := &d.outages
+		name, o := d.rangeOf(group), &d.outages
 		o.mu.Lock()
 		if _, known := o.probing[name]; !known {
 			o.probing[name] = false
@@ -42,11 +41,11 @@ func (d *Driver) noteOutage(who identity, groups [][]byte) {
 	}
 }
 
-func (d *Driver) rangeOf(group []byte) (name string, abroad bool) {
+func (d *Driver) rangeOf(group []byte) string {
 	if d.cfg.RangeOf != nil {
-		group, abroad = d.cfg.RangeOf(group)
+		group = d.cfg.RangeOf(group)
 	}
-	return string(group), abroad
+	return string(group)
 }
 
 // refuseIfDown returns the refusal of a new transaction that has a part in a range which is down, or nil.
@@ -75,7 +74,7 @@ func (d *Driver) down(group []byte) bool {
 	if o.mu.Unlock(); none {
 		return false
 	}
-	name, _ := d.rangeOf(group)
+	name := d.rangeOf(group)
 	o.mu.Lock()
 	probing, down := o.probing[name]
 	if down {

@@ -35,8 +35,6 @@ func (r *run) hadNoEffect() bool {
 	switch {
 	case r.some(api.Standing_STANDING_UNSPECIFIED) || r.some(txn.Committed):
 		return false
-	case r.ofLegs && (r.some(txn.Prepared) || r.some(txn.Fenced)):
-		return false // A recovery could put a last leg's commit in the place of its no, and the open parts would follow that.
 	case r.find(func(v *api.Vote) bool { return v.Error.GetCode() == api.Code_CODE_ID_TOO_OLD }) >= 0:
 		return false // That part may have committed, and forgotten it.
 	}

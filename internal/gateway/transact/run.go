@@ -22,9 +22,8 @@ type run struct {
 	caller *api.Request
 	// began is when the caller's prepares were counted in the driver's intake.
 	began clock.Wall
-	// last is the part that is prepared only once all the others have voted yes, or none. None of those can
-	// then be aborted until it has voted no, so they all hold their locks while it is tried.
-	last int
+	// lastWaits is Transaction.LastPartWaits.
+	lastWaits bool
 	// ofLegs means that the run is a caller's, and is a transfer: its first part is a leg, and the others are legs or claims.
 	ofLegs bool
 	// unlessDriven is as in an adoption.
@@ -45,11 +44,9 @@ type run struct {
 // part is what a run knows of one part.
 type part struct {
 	group []byte
-	// These are set only in a transfer. rangeName and abroad are by Config.RangeOf.
-	rangeName   string
-	abroad, leg bool
-	// counted means that the driver's intake awaits its vote, and forgets that its commit was sent as the last.
-	counted, forgets bool
+	// These are set only in a transfer. rangeName is by Config.RangeOf.
+	rangeName string
+	leg       bool
 	// prepare is the caller's part, until it has been sent.
 	prepare *api.Step
 	// sent is the last step to be sent. Each is sent once, since Config.Send retries.
@@ -62,7 +59,7 @@ type part struct {
 func (p *part) standing() api.Standing { return p.answer.GetVote().GetStanding() }
 
 func (d *Driver) newRun(who identity, groups [][]byte, epochs []uint64) *run {
-	r := &run{driver: d, identity: who, epochs: epochs, last: none, poll: txn.NewPoll(len(groups)), parts: make([]part, len(groups))}
+	r := &run{driver: d, identity: who, epochs: epochs, poll: txn.NewPoll(len(groups)), parts: make([]part, len(groups))}
 	for i, group := range groups {
 		r.parts[i].group = group
 	}
@@ -77,10 +74,13 @@ func (r *run) hear(i int, asked api.Verb, resp *api.Response) {
 	if resp.RecoveryEpoch > r.expectedEpoch(i) {
 		r.driver.LearnEpoch(ranges.EpochSpan{Span: keys.GroupSpan(r.parts[i].group), Space: api.Space_SPACE_USER, Epoch: ranges.RecoveryEpoch(resp.RecoveryEpoch)})
 	}
-	r.mu.Lock()
-	if r.awaited--; asked == api.Verb_VERB_PREPARE {
-		r.uncount(&r.parts[i], true)
+	if asked == api.Verb_VERB_PREPARE && !r.waits(i) {
+		r.driver.mu.Lock()
+		r.driver.intake.answered(r.parts[i].group, r.began)
+		r.driver.mu.Unlock()
 	}
+	r.mu.Lock()
+	r.awaited--
 	if p := &r.parts[i]; resp.Vote == nil {
 		p.failure = resp.Error
 	} else if r.poll.Hear(i, asked, resp.Vote); p.standing() < txn.Committed {
@@ -128,41 +128,31 @@ func (r *run) advanceAndUnlock() {
 	}
 }
 
-// uncount follows the answer to a part's prepare, or the end of a run that has never sent that.
-func (r *run) uncount(p *part, answered bool) {
-	if p.counted {
-		r.driver.mu.Lock()
-		defer r.driver.mu.Unlock()
-		p.counted = false
-		r.driver.intake.remove(p.group, r.began, answered)
-	}
-}
+// waits reports whether a part is prepared only once all the others have voted yes. None of those can
+// then be aborted until this one has voted no, so they all hold their locks while it is tried.
+func (r *run) waits(part int) bool { return r.lastWaits && part == len(r.parts)-1 }
 
 // next returns the step that is due for a part, or nil.
 func (r *run) next(i int, verdict api.Verb) *api.Request {
 	p := &r.parts[i]
-	if i == r.last && p.prepare != nil && verdict != api.Verb_VERB_INQUIRE {
+	if r.waits(i) && verdict != api.Verb_VERB_INQUIRE {
 		p.prepare = nil // The others' votes have decided.
-		r.uncount(p, false)
 	}
 	step := p.prepare
 	switch {
-	case step != nil && i == r.last && !r.othersHave(i, txn.Prepared):
+	case step != nil && r.waits(i) && r.find(func(v *api.Vote) bool { return v.GetStanding() != txn.Prepared }) < i:
 		return nil
 	case step != nil:
 		step.Verb, p.prepare = api.Verb_VERB_PREPARE, nil
-		step.Last = i == r.last && p.leg
 	case i > 0 && r.asksFirst(), verdict == p.sent, verdict == api.Verb_VERB_FORGET, !r.poll.Needs(i, verdict):
 		return nil
 	case verdict == api.Verb_VERB_INQUIRE && p.sent == api.Verb_VERB_PREPARE && p.failure == nil:
 		return nil // An inquiry would abort a prepare that is only waiting for its turn.
 	default:
 		step = &api.Step{Verb: verdict, UnlessDriven: r.asksFirst()}
-		step.Last = verdict == api.Verb_VERB_COMMIT && r.commitsLast(i)
-		p.forgets = step.Last
-	}
-	if step.Last || step.Verb == api.Verb_VERB_COMMIT || step.Verb == api.Verb_VERB_SETTLE_COMMIT {
-		step.CommitTime, step.CommitDay = int64(r.poll.CommitTime()), r.poll.CommitDay()
+		if verdict == api.Verb_VERB_COMMIT || verdict == api.Verb_VERB_SETTLE_COMMIT {
+			step.CommitTime, step.CommitDay = int64(r.poll.CommitTime()), r.poll.CommitDay()
+		}
 	}
 	step.Group, step.Digest, p.sent = p.group, r.digest, step.Verb
 	step.ExpectedEpochs, step.ExpectedEpoch = r.epochs, r.expectedEpoch(i)
@@ -183,9 +173,6 @@ func (r *run) next(i int, verdict api.Verb) *api.Request {
 func (r *run) end(verdict api.Verb) {
 	d, resolved := r.driver, verdict == api.Verb_VERB_FORGET
 	r.ended = true
-	if r.last != none && r.parts[r.last].prepare != nil {
-		r.uncount(&r.parts[r.last], false)
-	}
 	torn := r.torn()
 	if resolved && torn != nil {
 		d.cfg.Logger.Error("a transaction has committed, and a recovery or restore may have lost its part in one key group",
@@ -205,7 +192,7 @@ func (r *run) end(verdict api.Verb) {
 	}
 	d.forgets.resolvedBy = max(d.forgets.resolvedBy, r.latest())
 	for i := range r.parts {
-		if r.poll.Needs(i, verdict) && !r.parts[i].forgets {
+		if r.poll.Needs(i, verdict) {
 			d.forgets.add(r, &r.parts[i])
 		}
 	}

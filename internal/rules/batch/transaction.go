@@ -107,9 +107,6 @@ func (c *checker) step(step *api.Step) error {
 	if err == nil && (!named(step.Group) || !slices.ContainsFunc(step.Groups, named)) {
 		return fmt.Errorf("a step does not name the key group of its part, %q", group)
 	}
-	if err == nil && step.Last && LegOf(step.Part) == nil {
-		return errors.New("only a leg of a transfer commits as it votes")
-	}
 	if err == nil && len(step.Together) > 0 {
 		all := append([]*api.Part{step.Part}, step.Together...)
 		if _, err = Groups(&api.Transaction{Parts: all}); err == nil && slices.ContainsFunc(all, func(p *api.Part) bool { return LegOf(p) == nil }) {

@@ -29,15 +29,15 @@ import (
 // The accounts' clocks differ, and the second's is past midnight.
 func TestModelOfLegs(t *testing.T) {
 	t.Parallel()
-	var voted, last, together int
+	var voted, together int
 	for seed := range *walks / 4 {
 		m := newLegsModel(seed)
 		if err := m.walk(); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		voted, last, together = voted+m.voted, last+m.last, together+m.together
+		voted, together = voted+m.voted, together+m.together
 	}
-	if t.Logf("%d legs were committed after votes, %d of them as they voted, and %d transfers posted together", voted, last, together); voted == last || last == 0 || together == 0 {
+	if t.Logf("%d legs were committed after votes, and %d transfers posted together", voted, together); voted == 0 || together == 0 {
 		t.Error("the model tests too little")
 	}
 }
@@ -74,12 +74,14 @@ type legsModel struct {
 	// histories has what each transaction's parts have logged.
 	histories map[txn.ID]*partsHistory
 
-	// recovers means that the first range may be rebuilt from survivor. It then has an epoch, and its legs are not judged.
+	// recovers means that the first range may be rebuilt from survivor. It then has an epoch, and may have lost legs.
 	recovers bool
 	survivor *legsModel
+	// deciding means that the survivor's last entry has the only vote that its transaction lacked.
+	deciding bool
 	epoch    ranges.RecoveryEpoch
 
-	voted, last, together int
+	voted, together int
 }
 
 type partsHistory struct {
@@ -205,12 +207,6 @@ func (m *legsModel) step(req *api.Request) *api.Response {
 	}
 	if d.Save != nil {
 		m.save(d.Save, now)
-		if !d.Save.Open() && step.Verb == api.Verb_VERB_PREPARE {
-			m.last++
-		}
-	}
-	if d.Forget {
-		m.drop(d.Save, now+1) // Its own resolution is in this write.
 	}
 	for _, r := range d.Drop {
 		m.drop(r, now)
@@ -280,11 +276,11 @@ func (m *legsModel) newDriver() *transact.Driver {
 		Send: func(req *api.Request, done func(*api.Response)) {
 			m.inFlight = append(m.inFlight, message{req: req, done: done})
 		},
-		RangeOf: func(group []byte) (name []byte, abroad bool) {
-			if abroad = m.random.IntN(2) == 0; oneRange {
-				return nil, abroad
+		RangeOf: func(group []byte) []byte {
+			if oneRange {
+				return nil
 			}
-			return group, abroad
+			return group
 		},
 		Now: func() clock.Wall { return clock.Wall(modelUnixMilli * time.Millisecond) }, Logger: slog.New(slog.DiscardHandler),
 	})
@@ -420,16 +416,19 @@ func (m *legsModel) walk() error {
 func (m *legsModel) judge() {
 	captured, used := map[string]bool{}, map[string]bool{}
 	for _, c := range m.calls {
-		posted, legs := 0, 0
+		posted, legs, rebuilt := 0, 0, false
 		for i, part := range batch.TransactionOf(c.req.Batch).Parts[:len(c.amounts)] {
 			group := string(batch.LegOf(part).Account)
-			if m.epochOf([]byte(group)) != 0 {
-				continue
+			intact := m.epochOf([]byte(group)) == 0
+			if intact {
+				legs++
 			}
-			legs++
 			for key, record := range m.keys {
 				seq, isEntry := strings.CutPrefix(key, keyOf(group, account.Entries))
 				if !isEntry || !bytes.HasSuffix(record.Value, []byte(c.id+c.name)) {
+					continue
+				} else if !intact {
+					rebuilt = true
 					continue
 				}
 				if posted++; used[group+c.id] {
@@ -446,6 +445,9 @@ func (m *legsModel) judge() {
 		}
 		if posted != 0 && (posted != legs || c.denied) || posted == 0 && c.results != nil {
 			m.fail("call %s has %d of its %d legs, and was told that it had no effect: %v; that it had committed: %v", c.name, posted, legs, c.denied, c.results != nil)
+		}
+		if rebuilt && posted == 0 {
+			m.fail("call %s did not happen, and a recovery has posted one of its legs", c.name)
 		}
 		if c.claim != "" && m.epochOf([]byte(c.claim)) == 0 && m.keys[c.claim].Exists() != (posted > 0) {
 			m.fail("call %s has %d legs, and its reference is %q", c.name, posted, m.keys[c.claim].Value)

@@ -1,7 +1,9 @@
 package txn_test
 
 import (
+	"bytes"
 	"maps"
+	"slices"
 	"testing"
 
 	"tallybrook.example/leasekeeper/api"
@@ -12,8 +14,8 @@ import (
 )
 
 // TestModelOfLegsWithARecovery rebuilds the first account's range from a replica that was cut off, whose last entry never
-// committed. If that entry is a last leg, the recovery posts it, though the range may since have voted no.
-// The other ranges must still agree with each other, and with what the callers were told.
+// committed. That is often the yes that would have decided a transfer, to which the range may since have said no.
+// The recovery must post no leg of a transfer that did not happen, and the other ranges must agree with each other and with the callers.
 func TestModelOfLegsWithARecovery(t *testing.T) {
 	t.Parallel()
 	revived := 0
@@ -23,11 +25,11 @@ func TestModelOfLegsWithARecovery(t *testing.T) {
 		if err := m.walk(); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		if m.epoch != 0 {
-			revived += m.survivor.last
+		if m.epoch != 0 && m.deciding {
+			revived++
 		}
 	}
-	if t.Logf("%d recoveries posted a last leg that had not committed", revived); revived == 0 {
+	if t.Logf("%d recoveries brought back a deciding vote that had not committed", revived); revived == 0 {
 		t.Error("the model tests too little")
 	}
 }
@@ -46,18 +48,28 @@ func (m *legsModel) epochOf(group []byte) ranges.RecoveryEpoch {
 // mayCutOff sometimes has a holder log a step that no other replica ever gets. The step's sender may or may not try again.
 func (m *legsModel) mayCutOff(msg message) (lost bool) {
 	step := batch.StepOf(msg.req.Batch)
-	if !m.recovers || m.survivor != nil || !rebuiltSpan.Contains(step.Group) || !step.Last && m.random.IntN(16) > 0 {
+	if !m.recovers || m.survivor != nil || !rebuiltSpan.Contains(step.Group) || !m.decides(msg.req) && m.random.IntN(16) > 0 {
 		return false
 	}
 	m.survivor = &legsModel{
 		random: m.random, drivers: m.drivers, splits: m.splits, histories: map[txn.ID]*partsHistory{},
 		keys: maps.Clone(m.keys), memory: maps.Clone(m.memory), parts: maps.Clone(m.parts), clocks: maps.Clone(m.clocks),
 	}
+	m.deciding = m.decides(msg.req)
 	m.survivor.step(msg.req)
 	if lost = m.random.IntN(4) > 0; lost && msg.done != nil {
 		msg.done(&api.Response{Error: &api.Error{Code: api.Code_CODE_OUTCOME_UNKNOWN}})
 	}
 	return lost
+}
+
+// decides reports whether req is a prepare whose vote is the only one that its transaction lacks.
+func (m *legsModel) decides(req *api.Request) bool {
+	step := batch.StepOf(req.Batch)
+	return step.Verb == api.Verb_VERB_PREPARE && len(step.Groups) > 1 && !slices.ContainsFunc(step.Groups, func(group []byte) bool {
+		_, voted := m.parts[string(group)+txn.IDOf(req.Id).String()]
+		return voted == bytes.Equal(group, step.Group)
+	})
 }
 
 // rebuild goes back to the replica that was cut off, if there is one.
@@ -79,35 +91,14 @@ func takeRebuilt[V any](present, survivor map[string]V) {
 	}
 }
 
-func TestARevivedLegIsJoinedOnlyIfNoPartWasAborted(t *testing.T) {
-	const inquire, fence = api.Verb_VERB_INQUIRE, api.Verb_VERB_FENCE
-	type answer struct {
-		part  int
-		asked api.Verb
-		vote  *api.Vote
-	}
-	revived, committed := &api.Vote{Standing: txn.Committed, Revived: true, Time: 9, Day: 9}, &api.Vote{Standing: txn.Committed, Time: 7, Day: 7}
-	fenced, refused := &api.Vote{Standing: txn.Fenced, Time: 1, Day: 1}, &api.Vote{Standing: txn.Refused}
-	for _, c := range []struct {
-		name    string
-		answers []answer
-		want    api.Verb
-		// at is the time and the day of a commit.
-		at int64
-	}{
-		{"it decides nothing alone", []answer{{0, fence, revived}, {1, fence, fenced}}, fence, 0},
-		{"the others are all open", []answer{{0, inquire, revived}, {1, fence, fenced}, {2, fence, fenced}}, api.Verb_VERB_SETTLE_COMMIT, 9},
-		{"another was aborted", []answer{{0, inquire, revived}, {1, fence, refused}, {2, fence, fenced}}, api.Verb_VERB_SETTLE_ABORT, 0},
-		{"another followed a later yes", []answer{{1, fence, committed}, {0, fence, revived}}, api.Verb_VERB_SETTLE_COMMIT, 7},
-		{"a no is asked for again", []answer{{0, inquire, refused}, {1, fence, fenced}, {2, fence, fenced}}, fence, 0},
-		{"that no has been replaced", []answer{{0, inquire, refused}, {1, fence, fenced}, {2, fence, fenced}, {0, fence, revived}}, api.Verb_VERB_SETTLE_COMMIT, 9},
-	} {
-		poll := txn.NewPoll(3)
-		for _, a := range c.answers {
-			poll.Hear(a.part, a.asked, a.vote)
-		}
-		if got := poll.Verdict(); got != c.want || c.at != 0 && (int64(poll.CommitTime()) != c.at || poll.CommitDay() != c.at) {
-			t.Errorf("%s: got %v at %d on day %d, want %v at %d", c.name, got, poll.CommitTime(), poll.CommitDay(), c.want, c.at)
+func TestAPartThatHasCommittedGivesTheTimeAndDayAfterARecovery(t *testing.T) {
+	votes := []*api.Vote{{Standing: txn.Fenced, Time: 9, Day: 9}, {Standing: txn.Committed, Time: 7, Day: 7}}
+	for first := range votes {
+		poll := txn.NewPoll(2)
+		poll.Hear(first, api.Verb_VERB_FENCE, votes[first])
+		poll.Hear(1-first, api.Verb_VERB_FENCE, votes[1-first])
+		if poll.Verdict() != api.Verb_VERB_SETTLE_COMMIT || poll.CommitTime() != 7 || poll.CommitDay() != 7 {
+			t.Errorf("with part %d heard first: got %v at %d on day %d", first, poll.Verdict(), poll.CommitTime(), poll.CommitDay())
 		}
 	}
 }

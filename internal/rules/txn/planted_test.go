@@ -18,7 +18,7 @@ const (
 	byAgeing     = "./rules/txn -run Model/ageing -walks 40000"
 	byRecovery   = "./rules/txn -run Model/recovery -walks 40000"
 	byLegs       = "./rules/txn -run ModelOfLegs$ -walks 4000"
-	byRevivals   = "./rules/txn -run Revived|WithARecovery -walks 4000"
+	byRevivals   = "./rules/txn -run AfterARecovery|WithARecovery -walks 4000"
 	byTwins      = "../ledger -run FuzzTheHolderAnswers"
 	byCaptures   = "../ledger -run TakesNothingFromAHold"
 	byEpochs     = "./rules/txn -run Rebuilt"
@@ -51,19 +51,8 @@ var plantedBugs = []struct{ name, file, right, wrong, caught string }{
 	{"legs that were posted together are reported as refused", "gateway/transact/outcome.go", "case posted != nil:", "case false:", byLegs},
 	{"legs are forgotten once they have all voted", "gateway/transact/run.go", "if !resolved {", "if !resolved && !r.ofLegs {\n\t\treturn\n\t}\n\tif verdict = api.Verb_VERB_FORGET; false {", byLegs},
 	{"an overdue leg is left to a driver that has ended", "gateway/transact/adopt.go", "step.Digest}] == nil", "step.Digest}] == nil && false", byLegs},
-	{"the last leg decides before the others have voted", "gateway/transact/run.go", "i == r.last && !r.othersHave(i, txn.Prepared):", "false:", byLegs},
-	{"a revived leg is believed", "rules/txn/step.go", "d.Vote.Revived = true", "", byRevivals},
-	{"a revived leg is joined though a part was aborted", "rules/txn/poll.go", " && !slices.ContainsFunc(p.parts, ended)", " && (true || slices.ContainsFunc(p.parts, ended))", byRevivals},
-	{"a no from before a recovery is final", "rules/txn/poll.go", "heardRevived | heardFinalNo", "heardRevived | heardRefused", byRevivals},
-	{"a revived leg's time replaces that of the commit", "rules/txn/poll.go", "switch {\n\tcase p.some&heardConfirmed != 0:", "switch {\n\tcase false:", byRevivals},
-	{"a transfer is reported as refused while a leg is open", "gateway/transact/outcome.go", "case r.ofLegs && (", "case false && (", byRevivals},
-	{"every leg decides", "gateway/transact/run.go", "i == r.last && p.leg", "p.leg", byLegs},
-	{"the last leg commits at the others' time", "rules/txn/step.go", "max(clock.Timestamp(s.CommitTime), d.Save.Time)", "clock.Timestamp(s.CommitTime)", byLegs},
-	{"the last leg commits on its own day", "rules/txn/step.go", "max(s.CommitDay, d.Save.Day)", "d.Save.Day", byLegs},
-	{"the last leg commits on the others' day", "rules/txn/step.go", "max(s.CommitDay, d.Save.Day)", "s.CommitDay", byLegs},
-	{"the last leg is forgotten as it decides", "rules/txn/step.go", "step.Last && step.Verb == api.Verb_VERB_COMMIT", "step.Last", byLegs},
-	{"a leg is forgotten as it commits, with another still open", "gateway/transact/last.go", "r.othersHave(leg, txn.Committed)", "r.parts[leg].standing() == txn.Prepared", byLegs},
-	{"a leg is forgotten as it commits, below another's commit", "gateway/transact/last.go", " && r.latest() <= int64(r.poll.CommitTime())", "", byLegs},
+	{"a revived yes gives the commit its time", "rules/txn/poll.go", "switch {\n\tcase p.some&heardConfirmed != 0:", "switch {\n\tcase false:", byRevivals},
+	{"a recovery posts the legs that have voted yes", "rules/txn/step.go", "standing = Fenced //", "return s.commit(r) //", byRevivals},
 	{"legs are forgotten in passing below another's commit", "gateway/transact/forget.go", "req.After = max(req.After, d.forgets.resolvedBy)", "", byLegs},
 	{"a leg's floor is not escrowed", "rules/txn/prepare.go", "case len(open) == 0:", "case true:", byLegs},
 	{"a leg does not lock its ID", "rules/account/outline.go", "\to.put(id)\n", "", byLegs},

@@ -1,14 +1,12 @@
 package txn
 
 import (
-	"slices"
-
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 )
 
 // heard is a set of the answers that one part has given.
-type heard uint16
+type heard uint8
 
 const (
 	heardPrepared  = heard(1) << Prepared
@@ -19,14 +17,10 @@ const (
 	// heardConfirmed is Committed as the answer to a fence. An earlier Committed may have come
 	// from replicas that a recovery has since lost, and which another driver will never hear.
 	heardConfirmed = heardLost << 1
-	// heardRevived takes the place of Committed if that is Vote.Revived. The other parts may have been aborted.
-	heardRevived = heardConfirmed << 1
-	// heardFinalNo is Refused as the answer to a fence. A recovery may since have revived a leg that gave an earlier one.
-	heardFinalNo = heardRevived << 1
 
-	heardFinished = heardCommitted | heardRevived | heardRefused | heardLost
+	heardFinished = heardCommitted | heardRefused | heardLost
 	// heardStopped are the answers after which no ordinary commit can run the part.
-	heardStopped = heardFenced | heardRevived | heardFinalNo | heardLost
+	heardStopped = heardFenced | heardRefused | heardLost
 )
 
 // Poll gathers the answers that one driver has had about one transaction, and says what
@@ -45,20 +39,15 @@ func NewPoll(parts int) Poll { return Poll{parts: make([]heard, parts)} }
 // Hear takes a part's answer to a step.
 func (p *Poll) Hear(part int, asked api.Verb, vote *api.Vote) {
 	answer := heard(1) << vote.Standing
-	switch fence := asked == api.Verb_VERB_FENCE; {
-	case vote.Revived:
-		answer = heardRevived
-	case fence && vote.Standing == Committed:
+	if asked == api.Verb_VERB_FENCE && vote.Standing == Committed {
 		answer |= heardConfirmed
-	case fence && vote.Standing == Refused:
-		answer |= heardFinalNo
 	}
 	switch {
 	case p.some&heardConfirmed != 0:
-	case answer&(heardConfirmed|heardRevived) != 0:
-		// A recovery may have replaced a vote by one with another time and day.
+	case answer&heardConfirmed != 0:
+		// A recovery may have replaced another part's vote by one with another time and day.
 		p.time, p.day = clock.Timestamp(vote.Time), vote.Day
-	case p.some&heardRevived == 0:
+	default:
 		p.time = max(p.time, clock.Timestamp(vote.Time))
 		p.day = max(p.day, vote.Day)
 	}
@@ -83,10 +72,10 @@ func (p *Poll) all(oneOf heard) bool {
 
 // Verdict returns the step that the answers so far call for. That is an inquiry while votes are missing.
 func (p *Poll) Verdict() api.Verb {
-	switch doubtful := p.some&(heardLost|heardFenced|heardRevived) != 0; {
+	switch doubtful := p.some&(heardLost|heardFenced) != 0; {
 	case p.all(heardFinished):
 		return api.Verb_VERB_FORGET
-	case p.some&heardConfirmed != 0, p.goesOnFromRevived():
+	case p.some&heardConfirmed != 0:
 		return api.Verb_VERB_SETTLE_COMMIT
 	case doubtful && p.all(heardStopped):
 		return api.Verb_VERB_SETTLE_ABORT
@@ -101,12 +90,6 @@ func (p *Poll) Verdict() api.Verb {
 	return api.Verb_VERB_INQUIRE
 }
 
-// goesOnFromRevived reports whether a revived leg is to be joined by the other parts, since all have stopped and none was aborted.
-func (p *Poll) goesOnFromRevived() bool {
-	ended := func(answers heard) bool { return answers&heardRevived == 0 && answers&(heardRefused|heardLost) != 0 }
-	return p.some&heardRevived != 0 && p.all(heardStopped) && !slices.ContainsFunc(p.parts, ended)
-}
-
 // Needs reports whether a verdict is to be sent to the given part.
 func (p *Poll) Needs(part int, verdict api.Verb) bool {
 	switch answers := p.parts[part]; verdict {
@@ -115,7 +98,7 @@ func (p *Poll) Needs(part int, verdict api.Verb) bool {
 	case api.Verb_VERB_FENCE:
 		return answers&(heardStopped|heardConfirmed) == 0
 	case api.Verb_VERB_FORGET:
-		return answers&(heardCommitted|heardRevived) != 0
+		return answers&heardCommitted != 0
 	default:
 		return answers&heardFinished == 0
 	}

@@ -92,8 +92,6 @@ type Record struct {
 	// Restored means that the part came from a backup. Its transaction may have been acknowledged
 	// in the original cluster, so no request may overtake it.
 	Restored bool
-	// Decided means that the part committed in the entry that has its vote.
-	Decided bool
 
 	// footprint is set for an open part that commutes.
 	footprint *footprint
@@ -145,7 +143,7 @@ const restoredBit = 0x80
 
 // Encode returns r as it is stored. Backups keep this form, so later versions must go on reading it.
 func (r *Record) Encode() []byte {
-	step := api.Step{Group: r.Group, Groups: r.Groups, Digest: r.Digest, BeganUnixMilli: r.BeganUnixMilli, Part: r.Part, ExpectedEpochs: r.ExpectedEpochs, CommitDay: r.Day, Last: r.Decided}
+	step := api.Step{Group: r.Group, Groups: r.Groups, Digest: r.Digest, BeganUnixMilli: r.BeganUnixMilli, Part: r.Part, ExpectedEpochs: r.ExpectedEpochs, CommitDay: r.Day}
 	size := step.SizeVT()
 	buf := wire.AppendBytes(make([]byte, 0, 64+size), r.ID[:])
 	standing := uint8(r.Standing)
@@ -185,7 +183,7 @@ func DecodeRecord(data []byte) (*Record, error) {
 		return nil, fmt.Errorf("the record of a transaction's part: %w", err)
 	}
 	r.Group, r.Groups, r.Digest, r.BeganUnixMilli = step.Group, step.Groups, step.Digest, step.BeganUnixMilli
-	r.ExpectedEpochs, r.Day, r.Decided = step.ExpectedEpochs, step.CommitDay, step.Last
+	r.ExpectedEpochs, r.Day = step.ExpectedEpochs, step.CommitDay
 	if r.Open() {
 		r.Part, r.footprint = step.Part, footprintOf(step.Part)
 	}

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
@@ -58,8 +56,6 @@ type Decision struct {
 	// Save is a record to store, or nil, and Drop has those to delete.
 	Save *Record
 	Drop []*Record
-	// Forget means that Save is deleted as soon as it has been stored. It is logged only because feeds take the commit time from it.
-	Forget bool
 }
 
 // Decide decides a step that has passed batch.Check. It does not change t.
@@ -71,15 +67,6 @@ func (t *Table) Decide(id ID, step *api.Step, h Holder, data Data) (d Decision, 
 		}
 	} else if d, err = t.decide(id, step, h, data); d.Vote == nil {
 		return d, err
-	}
-	if r := t.Find(step.Group, id); r != nil && r.Decided && r.Epoch != h.Epoch && d.Vote.Standing == Committed {
-		d.Vote = proto.CloneOf(d.Vote)
-		d.Vote.Revived = true
-	}
-	if step.Last && step.Verb == api.Verb_VERB_COMMIT {
-		if d.Forget = d.Save != nil && !d.Save.Open(); !d.Forget {
-			t.forget(step.Group, id[:], &d) // An earlier step may have committed it.
-		}
 	}
 	for _, name := range step.AlsoForget {
 		t.forget(name.GetGroup(), name.GetId(), &d)
@@ -120,13 +107,7 @@ func (t *Table) decide(id ID, step *api.Step, h Holder, data Data) (Decision, er
 	case len(step.Together) > 0:
 		return t.postTogether(&s)
 	}
-	d, err := s.prepare(t.OpenIn(step.Group))
-	if d.Save != nil && step.Last {
-		// This is what the driver would ask next, so the part need never be open.
-		d.Save.Decided = true
-		return s.commit(d.Save, max(clock.Timestamp(s.CommitTime), d.Save.Time), max(s.CommitDay, d.Save.Day))
-	}
-	return d, err
+	return s.prepare(t.OpenIn(step.Group))
 }
 
 // forget has d drop the record of a part, if that has committed.
@@ -206,7 +187,7 @@ func (s *stepper) resolve(r *Record) (Decision, error) {
 	}
 	switch {
 	case verb == api.Verb_VERB_SETTLE_COMMIT, verb == api.Verb_VERB_COMMIT && standing == Prepared:
-		return s.commit(r, clock.Timestamp(s.CommitTime), s.CommitDay)
+		return s.commit(r)
 	case verb == api.Verb_VERB_SETTLE_ABORT, verb == api.Verb_VERB_ABORT && standing == Prepared:
 		d := s.refuse(nil)
 		d.Drop = []*Record{r}
@@ -221,13 +202,13 @@ func (s *stepper) resolve(r *Record) (Decision, error) {
 
 // commit runs the part. Its record stays until every part has been resolved, since one that
 // is still open may ask after the request ID has been forgotten.
-func (s *stepper) commit(r *Record, at clock.Timestamp, day int64) (Decision, error) {
-	resp, err := s.data.Run(r.BatchOn(day))
+func (s *stepper) commit(r *Record) (Decision, error) {
+	resp, err := s.data.Run(r.BatchOn(s.CommitDay))
 	if err != nil {
 		return Decision{}, err
 	}
 	done := *r
-	done.Standing, done.Time, done.Day, done.Part, done.footprint = Committed, at, day, nil, nil
+	done.Standing, done.Time, done.Day, done.Part, done.footprint = Committed, clock.Timestamp(s.CommitTime), s.CommitDay, nil, nil
 	vote := s.voteOf(&done, Committed)
 	switch ops, _ := batch.Branches(r.Part); {
 	case !succeeded(r.Part, resp):

@@ -54,10 +54,7 @@ func (t *Table) Apply(d *Decision) (released *Record) {
 			released = r
 		}
 	}
-	if d.Forget {
-		released = t.Find(d.Save.Group, d.Save.ID)
-		t.remove(released)
-	} else if d.Save != nil {
+	if d.Save != nil {
 		if old := t.Put(d.Save); old != nil && old.Open() && !d.Save.Open() {
 			released = old
 		}

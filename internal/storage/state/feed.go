@@ -136,9 +136,6 @@ func (b *changeBuilder) addPart(key, value []byte) (err error) {
 	}
 	if b.filter.Parts && b.filter.Has(group) {
 		c := b.started()
-		if last := len(c.Parts) - 1; last >= 0 && bytes.Equal(c.Parts[last].Id, id) && bytes.Equal(c.Parts[last].Group, group) {
-			c.Parts = c.Parts[:last] // It is forgotten by the write that commits it, and a backup could not tell which came first.
-		}
 		c.Parts = append(c.Parts, &api.PartChange{Group: group, Id: bytes.Clone(id), Record: bytes.Clone(encoded)})
 	}
 	if b.change == nil || encoded == nil {

@@ -214,9 +214,6 @@ func (d *stepData) record(step *api.Step, decision *txn.Decision) (err error) {
 	if decision.Save != nil {
 		r.savePart(space, decision.Save)
 	}
-	if decision.Forget {
-		r.effects = r.effects.add(deleteEffect, r.partKey(space, decision.Save), nil)
-	}
 	if decision.Remember {
 		r.record, err = appendIDRecord(r.record[:0], step.Digest, resp)
 		r.effects = r.effects.add(setEffect, r.id, r.record)

@@ -17,13 +17,8 @@ import (
 )
 
 // BenchmarkALegOfABusyAccount times all that one goroutine must do for a leg, and so bounds the rate of one account.
-// At 20,000 a second, 800 legs are open unless they are asked last, and twice as many entries have yet to apply.
+// At 20,000 a second, 800 legs are open, and twice as many entries have yet to apply.
 func BenchmarkALegOfABusyAccount(b *testing.B) {
-	b.Run("open", func(b *testing.B) { benchmarkLegs(b, false) })
-	b.Run("last", func(b *testing.B) { benchmarkLegs(b, true) })
-}
-
-func benchmarkLegs(b *testing.B, last bool) {
 	const open, together, today = 800, 120, nowUnixMilli / (24 * 60 * 60 * 1000)
 	engine, err := state.Open(state.Options{FS: vfs.NewMem(), Dir: "state", CacheBytes: 256 << 20})
 	if err != nil {
@@ -72,13 +67,13 @@ func benchmarkLegs(b *testing.B, last bool) {
 	for n := 0; b.Loop(); n++ {
 		leg := &api.LegOp{Currency: "EUR", Upkeep: new(api.Upkeep), Post: &api.Post{Id: fmt.Appendf(nil, "%016x", rand.Uint64()), Amount: 1, Data: data}}
 		prepare := &api.Step{
-			Verb: api.Verb_VERB_PREPARE, Last: last, Group: group, Groups: [][]byte{group, []byte("west/{00000002}")},
+			Verb: api.Verb_VERB_PREPARE, Group: group, Groups: [][]byte{group, []byte("west/{00000002}")},
 			Part: &api.Part{Commuting: true, Batch: batch.Calling(&api.LedgerOp{Account: group, Call: &api.LedgerOp_Leg{Leg: leg}})},
 		}
 		if ended := idOf(max(n-2*open, 0)); n >= 2*open {
 			prepare.AlsoForget = []*api.PartName{{Group: group, Id: ended[:]}}
 		}
-		if run(txn.Request(idOf(n), prepare)); n >= open && !last {
+		if run(txn.Request(idOf(n), prepare)); n >= open {
 			run(txn.Request(idOf(n-open), &api.Step{Verb: api.Verb_VERB_COMMIT, Group: group, CommitDay: today}))
 		}
 	}

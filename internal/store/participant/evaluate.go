@@ -108,7 +108,7 @@ func (l *Locks) step(e *state.Evaluator, req *api.Request, now clock.Wall) (_ st
 		l.queue.Resolved(resolved)
 		l.resolvedBy = append(l.resolvedBy, out.Number)
 	}
-	if decision.Save != nil && !decision.Forget {
+	if decision.Save != nil {
 		l.watched = append(l.watched, watch{record: decision.Save})
 	}
 	if step := batch.StepOf(req.Batch); step.StillPreparing {

@@ -23,11 +23,7 @@ func (p *process) startDriver() {
 		p.route(req, p.region, transact.StepTimeout, func() bool { return p.stopped }, func(resp *api.Response) { p.do(func() { done(resp) }) })
 	}
 	// The operator's directory lags behind splits, as a router's routes do.
-	rangeOf := func(key []byte) (start []byte, abroad bool) {
-		g := groupAtOrBefore(key)
-		holder := p.leases.latest[g].holder
-		return p.operator.rangeOf(g).Span.Start, holder != nil && holder.region != p.region
-	}
+	rangeOf := func(key []byte) []byte { return p.operator.rangeOf(groupAtOrBefore(key)).Span.Start }
 	p.driver = transact.New(transact.Config{Send: send, RangeOf: rangeOf, Now: p.store.Server.Now, KnowsTime: p.store.Peers.KnowsTime, Logger: slog.New(logHandler{p.machine})})
 	p.store.Server.Locks.Finish = func(record *txn.Record, onlyOverdue bool) {
 		p.tally.Adoptions++
