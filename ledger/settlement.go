@@ -80,7 +80,30 @@ func (l *Ledger) newSettlement(ctx context.Context, o paymentOrder, by caller) (
 var errNoTransactor = fmt.Errorf("%w: this call needs a ledger that was given a client.Transactor", ErrInvalid)
 
 // run settles the transfer. mustRead says that too little is known to send it at once.
+//
+// After a recovery, the store can end a transaction and be unable to say how. The accounts can, so the call is then
+// repeated, as its caller would. Only a final answer replaces the doubt, since any other error says that nothing was posted.
 func (s *settlement) run(ctx context.Context, mustRead bool) ([]Receipt, error) {
+	receipts, first := s.settle(ctx, mustRead)
+	for tries, err := 1, first; tries < postAttempts && unknownInTime(ctx, err); tries++ {
+		var again []Receipt
+		again, err = s.settle(ctx, true)
+		// With no writer, the call cannot tell its own entries from another's, and so whether it is a repeat.
+		unsure := s.legs[0].writer == 0 && slices.ContainsFunc(again, func(r Receipt) bool { return r.Repeat })
+		if err == nil && !unsure || bitsOf(err)&finalBits != 0 {
+			return again, err
+		}
+	}
+	return receipts, first
+}
+
+// unknownInTime reports whether err leaves an outcome unknown, though neither the caller's time nor the client's has run out.
+func unknownInTime(ctx context.Context, err error) bool {
+	return errors.Is(err, client.ErrOutcomeUnknown) && ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, client.ErrClosed)
+}
+
+// settle goes on until it has an answer, or a request fails.
+func (s *settlement) settle(ctx context.Context, mustRead bool) ([]Receipt, error) {
 	// A transaction finds only one blocked leg, so each of those earns attempts of its own.
 	for tries := 0; tries < postAttempts*(1+s.countBlocked()); tries++ {
 		sent := len(s.unanswered())

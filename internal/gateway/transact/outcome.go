@@ -21,6 +21,9 @@ func (r *run) outcome(verdict api.Verb) *api.Response {
 		return r.refused()
 	case !r.ended:
 		return nil
+	case verdict == api.Verb_VERB_FORGET && r.missedAnEpoch():
+		// A retry under the same ID asks for the votes of the epoch that the driver has now learned.
+		return failure(api.Code_CODE_OUTCOME_UNKNOWN, "the transaction has ended, and this node had not heard of a recovery in time to tell how")
 	case verdict == api.Verb_VERB_FORGET:
 		return r.forgotten()
 	}
@@ -39,6 +42,18 @@ func (r *run) hadNoEffect() bool {
 		return false // That part may have committed, and forgotten it.
 	}
 	return r.some(txn.Refused) || r.poll.Untouched()
+}
+
+// missedAnEpoch reports whether the outcome is in doubt only because the run has asked some part for a vote of another epoch than its own.
+func (r *run) missedAnEpoch() (missed bool) {
+	for i := range r.parts {
+		answer := r.parts[i].answer
+		if answer.Vote.Standing == txn.Committed || answer.Vote.Error.GetCode() == api.Code_CODE_ID_TOO_OLD {
+			return false
+		}
+		missed = missed || answer.RecoveryEpoch > r.expectedEpoch(i)
+	}
+	return missed
 }
 
 func (r *run) some(standing api.Standing) bool {

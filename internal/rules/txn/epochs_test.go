@@ -116,3 +116,31 @@ func TestACallerLearnsWhichIDsARescuedRangeTakes(t *testing.T) {
 		t.Errorf("the first ID got %v, and one of the time that it named got %v", first, second)
 	}
 }
+
+// The first driver's prepare of one part arrives, and then the caller turns to a driver that has not heard of the recovery.
+func TestADriverThatHadNotHeardOfARecoveryGivesTheRetryADefiniteAnswer(t *testing.T) {
+	m := newModel(1, messagesOnly)
+	informed, other := m.newDriver(), m.newDriver()
+	for i, r := range m.ranges {
+		r.holder.Epoch = slowEpoch
+		informed.LearnEpoch(ranges.EpochSpan{Space: api.Space_SPACE_USER, Span: m.books.Span(i), Epoch: slowEpoch})
+	}
+	req := &api.Request{Id: someID, Batch: m.books.Batch(&books.Op{Legs: []books.Leg{{Account: 0, Amount: -1}, {Account: 1, Amount: 1}}})}
+	informed.Run(req, func(*api.Response) {})
+	first := m.inFlight[0].req
+	m.rangeOf(first).step(first)
+	m.inFlight = nil
+
+	for _, want := range []api.Code{api.Code_CODE_OUTCOME_UNKNOWN, api.Code_CODE_ABORTED} {
+		var answer *api.Response
+		other.Run(req, func(resp *api.Response) { answer = resp })
+		for ; len(m.inFlight) > 0; m.inFlight = m.inFlight[1:] {
+			msg := m.inFlight[0]
+			m.rangeOf(msg.req).step(msg.req) // The answer to each step's first copy is lost.
+			msg.done(m.rangeOf(msg.req).step(msg.req))
+		}
+		if answer.GetError().GetCode() != want {
+			t.Fatalf("got %v, want %v, of which a router retries only an unknown outcome", answer, want)
+		}
+	}
+}

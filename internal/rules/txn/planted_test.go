@@ -41,6 +41,7 @@ var plantedBugs = []struct{ name, file, right, wrong, caught string }{
 	{"a no of the new epoch counts in the old", "rules/txn/step.go", " || !s.inExpectedEpoch()", "", byEpochs},
 	{"a part obeys a driver that expects other epochs", "rules/txn/step.go", "if !settles && ", "if false && !settles && ", byRecovery},
 	{"one refusal is reported without the other votes", "gateway/transact/outcome.go", "case r.hadNoEffect():", "case r.hadNoEffect() || r.ended && r.parts[0].standing() == txn.Refused && r.torn() == nil:", byEpochs},
+	{"a driver that had not heard of a recovery gives up", "gateway/transact/outcome.go", " && r.missedAnEpoch()", " && false", "./rules/txn -run HadNotHeard"},
 	{"a rebuilt range's open parts are not fenced", "rules/txn/step.go", "if r.Epoch != s.Epoch {", "if false {", byEpochs},
 	{"a rebuilt range believes its votes of no", "rules/txn/step.go", "vote.RecoveryEpoch != uint64(s.Epoch)", "false", byEpochs},
 	{"a fenced part heeds a commit", "rules/txn/step.go", "verb == api.Verb_VERB_COMMIT && standing == Prepared", "verb == api.Verb_VERB_COMMIT", byRecovery},
