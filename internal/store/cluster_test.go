@@ -40,6 +40,8 @@ type cluster struct {
 	isolated []*node
 	// overhear, if set, is shown every frame.
 	overhear func(from, to ranges.NodeID, frame []byte)
+	// carry, if set, takes every frame that is not lost, and must deliver it.
+	carry func(from, to *node, frame []byte, heartbeat bool)
 }
 
 // node is its store's workers and network.
@@ -139,17 +141,23 @@ func (n *node) watchDisk(op errorfs.Op) error {
 
 func (n *node) Go(lane loop.Lane, job func()) { n.jobs[lane] = append(n.jobs[lane], job) }
 
-func (n *node) Send(to ranges.NodeID, frame []byte) {
+func (n *node) Send(to ranges.NodeID, frame []byte) { n.transmit(to, frame, false) }
+
+func (n *node) SendHeartbeat(to ranges.NodeID, frame []byte) { n.transmit(to, frame, true) }
+
+func (n *node) transmit(to ranges.NodeID, frame []byte, heartbeat bool) {
 	c := n.cluster
 	if c.overhear != nil {
 		c.overhear(n.loop.Node, to, frame)
 	}
-	if int(to) <= len(c.nodes) && !n.muted && !c.nodes[to-1].deaf && slices.Contains(c.isolated, n) == slices.Contains(c.isolated, c.nodes[to-1]) {
+	switch {
+	case int(to) > len(c.nodes) || n.muted || c.nodes[to-1].deaf || slices.Contains(c.isolated, n) != slices.Contains(c.isolated, c.nodes[to-1]):
+	case c.carry != nil:
+		c.carry(n, c.nodes[to-1], frame, heartbeat)
+	default:
 		c.nodes[to-1].Deliver(n.loop.Node, frame)
 	}
 }
-
-func (n *node) SendHeartbeat(to ranges.NodeID, frame []byte) { n.Send(to, frame) }
 
 func (n *node) SendSnapshot(_ ranges.NodeID, _ *state.Snapshot, done func(error)) {
 	done(loop.ErrStopped)

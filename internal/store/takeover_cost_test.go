@@ -47,6 +47,9 @@ func newCrowd(t testing.TB, count int) *crowd {
 	return c
 }
 
+// systemPrefix makes a range of a crowd a system range.
+const systemPrefix = '!'
+
 // newCrowdOf asks layout for the first byte of each range's keys, and for its members.
 func newCrowdOf(t testing.TB, nodes, count int, layout func(i int) (prefix byte, members []ranges.Replica)) *crowd {
 	c := &crowd{cluster: &cluster{t: t, now: clock.Time{Wall: 1e18, Mono: 1}}, ranges: count, per: count}
@@ -55,7 +58,11 @@ func newCrowdOf(t testing.TB, nodes, count int, layout func(i int) (prefix byte,
 		prefix, members := layout(i)
 		span := keys.Span{Start: fmt.Appendf(nil, "%c%05d", prefix, i), End: fmt.Appendf(nil, "%c%05d", prefix, i+1)}
 		for _, member := range members {
-			hosted[member.Node-1] = append(hosted[member.Node-1], &ranges.Descriptor{ID: ranges.ID(i + 1), Span: span, Replicas: members, NextReplica: 6})
+			desc := &ranges.Descriptor{ID: ranges.ID(i + 1), Span: span, Replicas: members, NextReplica: 6}
+			if prefix == systemPrefix {
+				desc.Space = api.Space_SPACE_SYSTEM
+			}
+			hosted[member.Node-1] = append(hosted[member.Node-1], desc)
 		}
 	}
 	for i, descs := range hosted {
@@ -272,5 +279,21 @@ func TestAPeersLossAndReturnCostFewReviews(t *testing.T) {
 	away.muted, away.deaf = false, false
 	if c.advance(5 * time.Second); int(away.loop.Counters.Reviews-before) > c.ranges || campaignsOf(away) != campaigns {
 		t.Errorf("the follower returned with %d reviews and %d campaigns", away.loop.Counters.Reviews-before, campaignsOf(away)-campaigns)
+	}
+}
+
+func TestAReturnedNodeAwaitsItsLeadersPingsBeforeItCampaigns(t *testing.T) {
+	c := newCrowd(t, 20)
+	away := c.nodes[4]
+	cutOff(away)
+	c.advance(20 * time.Second)
+	before := campaignsOf(away)
+	away.Peers.Hooks.Dispatch = func(*consensus.Message, *peer.Link) {}
+	away.muted, away.deaf = false, false
+	if c.advance(peer.PingTime - step); campaignsOf(away) != before {
+		t.Errorf("it began %d campaigns while the pings could still come", campaignsOf(away)-before)
+	}
+	if c.advance(peer.PingTime); campaignsOf(away) == before {
+		t.Error("it still awaits pings that have not come")
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"testing"
-	"time"
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
@@ -17,17 +16,12 @@ import (
 	"tallybrook.example/leasekeeper/internal/testkit/lab/drill"
 )
 
-// A crash orphans the system ranges among a node's worth of user ranges, while no
-// core is idle.
+// A crash orphans the system ranges among a node's worth of user ranges, while no core is idle. Polling
+// cannot tell their order from their distances, so package store tests that, on virtual time.
 //
 //lanes:machine
-func TestSystemRangesComeFirstInAStorm(t *testing.T) {
-	// Leases are seen by polling, so this much either way shows no order.
-	const resolution = 100 * time.Millisecond
-
-	// Every range serves as soon as the holder's promises have run out. With distances, that is later for one
-	// whose voters are farther away, by up to a round trip, and whatever its place in the storm.
-	c := newClusterWith(t, lab.Options{Nodes: nodes, Ranges: *userRanges, RTT: new(lab.RTT)})
+func TestSystemRangesMeetTheirLimitInAStorm(t *testing.T) {
+	c := newCluster(t)
 	before := c.settle(t)
 	victim := before.Busiest(c.IDs())
 	defer must(drill.HogCPU(c.ctx))(t)()
@@ -35,8 +29,8 @@ func TestSystemRangesComeFirstInAStorm(t *testing.T) {
 	t.Logf("%d system and %d user leases were regained in %v and %v",
 		failure.Orphaned.System, failure.Orphaned.User, round(failure.Recovery.System), round(failure.Recovery.User))
 	check(t, failure.Err())
-	if failure.Recovery.System > failure.Recovery.User+resolution {
-		t.Error("the system ranges came last")
+	if failure.Orphaned.System == 0 {
+		t.Error("no system range had to fail over")
 	}
 }
 
