@@ -86,5 +86,4 @@ One run of `verify` with seven rounds and three restores checked 213 partial cap
 The first run through a recovery found two transfers with one reference. The recovery had lost the first one's claim, and a node went on with the second 1.6 s later, though its caller had left.
 That is the loss of an acknowledged write, which a recovery allows, so the check now spares rebuilt keys. To prevent it, a rebuilt range would have to refuse claims until every account had been read.
 
-**Open:** one of 2,000 later seeds, 7310790, fails. After a recovery epoch, a refund ended with "the request ID is too old … the transaction may have applied", which the bank does not accept.
-That answer claims nothing false. Whether `Reverse` should have tried again, or the bank should repeat it, has not been traced.
+One of 2,000 later seeds, 7310790, failed with a refund whose outcome was unknown. [That was the driver's fault](bugs/driver-missed-an-epoch.md).

@@ -44,7 +44,7 @@ The worst wait was still 8.7 s. Drivers were refusing transfers for several seco
 ## What is left
 
 - A transfer is parked as soon as it reaches its driver, so it takes no room in its caller's window. When a whole node is full, and no one account is, transfers are shed as prepares, some after another leg has voted.
-  A busy driver now [asks one leg last](the-last-leg.md), so a transfer of two legs that is refused at the first has cost nothing. Making the last leg's prepare urgent gave 95,050 commits and 264 aborts, against 94,196 and 642, in one run each at 26,000 a second.
+  For a time a busy driver [asked one leg last](the-last-leg.md), so that a transfer of two legs that was refused at the first had cost nothing. Making the last leg's prepare urgent gave 95,050 commits and 264 aborts, against 94,196 and 642, in one run each at 26,000 a second.
   That was not adopted, since a busy account's holder could then refuse none of its legs.
 - The question goes to the first part's holder. A driver that is some other node, because a lease has just moved, gets no patience. That is the likely cause of the aborts that remain, and was not traced.
 - A credit still waits behind a debit that [needs to be decided](hot-accounts.md), and behind a request that has asked not to overtake.

@@ -1,5 +1,8 @@
 # The last leg, and what a transfer costs
 
+**The last leg was built, and then [taken out again](#why-it-was-taken-out)**, because a recovery could post it alone. The code is in [attempts/last-leg.patch](attempts/last-leg.patch).
+The other sections describe the build that had it. The other changes in them remain.
+
 ## The problem
 
 With [typed legs](typed-legs.md) a transfer cost five replicas about 500 µs, and no less in a batch. The targets were 200 and 50. One account took 13,500 transfers or 7,000 captures a second, against 20,000.
@@ -10,7 +13,7 @@ Unless stated, figures are from five nodes with 120 ranges, no delay and files i
 
 This is a transfer of two legs in different ranges, beside two posts.
 
-| | Two posts | Before | Now, with a leg asked last |
+| | Two posts | Before, and again now | With a leg asked last |
 |---|---|---|---|
 | Entries, if records are forgotten in passing | 2 | 4 | 3 |
 | If each range is too quiet for that | 2 | 6 | 4 |
@@ -74,15 +77,40 @@ and the other legs abort. If `recover` later rebuilds the range from the first h
 
 | Option | Verdict |
 |---|---|
-| Log the vote and the commit apart again | It rules the case out, and gives up the whole gain |
+| Log the vote and the commit apart again | It rules the case out, and gives up the whole gain. Chosen in the end |
 | A recovery stops before a last leg that is not known to have committed | It would drop acknowledged writes that the survivors have, in nearly every recovery under load. Not built |
 | Never follow a last leg in a rebuilt range | Most such legs are sound, so nearly every recovery would tear the transfers that were under way. Not built |
-| **Follow it only once all the other parts are fenced, and if none was aborted** | Built |
+| **Follow it only once all the other parts are fenced, and if none was aborted** | Built first |
 
 For that, the record notes that its vote decided, and after a recovery its answer says `revived`. A no counts toward settling only as the answer to a fence, and the time and day come from a part that has committed, since a revived vote may have others. The model has not needed those last two rules, which only a table of cases tests.
 A refused transfer is reported only once its other legs have been aborted, which is one commit later. The model then passed 2,000 seeds, with 282 revived legs.
 
-**What is left.** If the other legs were aborted, the rebuilt account keeps a leg of a transfer that did not happen, as it would keep a post that was later declined. Only `reconcile --all` and the totals show it, and the operator must settle it.
+## Why it was taken out
+
+If the other legs had been aborted, the rebuilt account still kept a leg of a transfer that did not happen, and an operator had to settle it. Release 0.4 promised better, and speed is no reason to promise less about money.
+The model had missed this only because it did not judge the rebuilt account. It now does, and failed at its third seed with the last leg. Without it, 3,000 seeds pass, in which 1,603 recoveries bring back a deciding yes.
+
+We looked once more for a design that keeps the single entry.
+
+| Design | Why not |
+|---|---|
+| A recovery turns such an entry into a plain yes | An entry holds its effects, and every later one in the account builds on its balance and its number |
+| The ledger reverses a revived leg by itself | The leg is still in the statement, its money may have been spent, and the reversal can break a floor |
+| Only a credit is asked last | A credit can be refused too: by an inquiry, a used ID, a closed account or a closed day |
+| The holder commits the leg itself once its yes has applied | That is safe, but saves only a request. The gain was in one entry for two, and in never being open |
+| The other legs never abort on a last leg's no | They would stay open for ever |
+
+These are three alternating runs of `test/bench/transfers -callers 2048 -for 6s`, on five nodes with 120 ranges and no delay. They shared four cores with the caller and with other work, so only the nodes' CPU means much.
+
+| µs for each | c9f56fec, with the last leg | Without it |
+|---|---|---|
+| A transfer between any two accounts | 429, 436, 428 | 454, 484, 548 |
+| A transfer to one account | 403, 380, 396 | 489, 469, 467 |
+
+In return, no transfer takes three commits in a row, and a refusal no longer waits for the aborts. One rule stays from the first fix: after a recovery, the time and day come from a part that has committed.
+
+**What is left.** Legs that share a range are [posted by one entry](typed-legs.md), which a recovery can bring back too. That is normally whole, like a post. But the range may since have split between the accounts, and just one half
+be rebuilt from a copy that missed the split. One leg then comes back. A repeat posts the others, unless the transfer has meanwhile been refused. This was found by reading, and has not been reproduced.
 
 ## What each change gained
 
