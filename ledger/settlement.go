@@ -85,21 +85,16 @@ var errNoTransactor = fmt.Errorf("%w: this call needs a ledger that was given a 
 // repeated, as its caller would. Only a final answer replaces the doubt, since any other error says that nothing was posted.
 func (s *settlement) run(ctx context.Context, mustRead bool) ([]Receipt, error) {
 	receipts, first := s.settle(ctx, mustRead)
-	for tries, err := 1, first; tries < postAttempts && unknownInTime(ctx, err); tries++ {
-		var again []Receipt
-		again, err = s.settle(ctx, true)
-		// With no writer, the call cannot tell its own entries from another's, and so whether it is a repeat.
-		unsure := s.legs[0].writer == 0 && slices.ContainsFunc(again, func(r Receipt) bool { return r.Repeat })
-		if err == nil && !unsure || bitsOf(err)&finalBits != 0 {
-			return again, err
-		}
+	if e, _ := errors.AsType[*client.Error](first); e == nil || e.Code != api.Code_CODE_ID_TOO_OLD {
+		return receipts, first
 	}
-	return receipts, first
-}
-
-// unknownInTime reports whether err leaves an outcome unknown, though neither the caller's time nor the client's has run out.
-func unknownInTime(ctx context.Context, err error) bool {
-	return errors.Is(err, client.ErrOutcomeUnknown) && ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) && !errors.Is(err, client.ErrClosed)
+	receipts, err := s.settle(ctx, true)
+	// With no writer, the call cannot tell its own entries from another's, and so whether it is a repeat.
+	unsure := s.legs[0].writer == 0 && slices.ContainsFunc(receipts, func(r Receipt) bool { return r.Repeat })
+	if err == nil && !unsure || bitsOf(err)&finalBits != 0 {
+		return receipts, err
+	}
+	return nil, first
 }
 
 // settle goes on until it has an answer, or a request fails.

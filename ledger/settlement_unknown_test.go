@@ -13,24 +13,21 @@ import (
 )
 
 func TestATransferWhoseOutcomeTheStoreHasForgottenIsSettledFromTheAccounts(t *testing.T) {
-	const tooOld, unknown = api.Code_CODE_ID_TOO_OLD, api.Code_CODE_OUTCOME_UNKNOWN
 	paid, unpaid := []int64{600, 370, 30}, []int64{1000, 0, 0}
 	for name, c := range map[string]struct {
 		amount int64
-		// The first transaction gets code, whether or not it has applied. All later requests get then, unless that is zero.
-		code, then api.Code
-		applies    bool
-		writer     uint64
-		want       error
-		balances   []int64
+		// The first transaction is forgotten, whether or not it has applied. All later requests get then, unless that is zero.
+		then     api.Code
+		applies  bool
+		writer   uint64
+		want     error
+		balances []int64
 	}{
-		"it had no effect":                 {400, tooOld, 0, false, 0, nil, paid},
-		"it had applied":                   {400, tooOld, 0, true, 7, nil, paid},
-		"another call may have applied it": {400, tooOld, 0, true, 0, client.ErrOutcomeUnknown, paid},
-		"a copy of it was unanswered":      {400, unknown, 0, false, 0, nil, paid},
-		"it is then declined":              {4000, tooOld, 0, false, 0, ErrDeclined, unpaid},
-		"the accounts cannot be read":      {400, tooOld, api.Code_CODE_UNAVAILABLE, true, 7, client.ErrOutcomeUnknown, paid},
-		"the store never finds it out":     {400, unknown, unknown, false, 0, client.ErrOutcomeUnknown, unpaid},
+		"it had no effect":                 {400, 0, false, 0, nil, paid},
+		"it had applied":                   {400, 0, true, 7, nil, paid},
+		"another call may have applied it": {400, 0, true, 0, client.ErrOutcomeUnknown, paid},
+		"it is then declined":              {4000, 0, false, 0, ErrDeclined, unpaid},
+		"the accounts cannot be read":      {400, api.Code_CODE_UNAVAILABLE, true, 7, client.ErrOutcomeUnknown, paid},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newMarket(t)
@@ -41,7 +38,7 @@ func TestATransferWhoseOutcomeTheStoreHasForgottenIsSettledFromTheAccounts(t *te
 					if c.applies {
 						_, err = s.run(req)
 					}
-					return &api.Response{Error: &api.Error{Code: c.code}}, err
+					return &api.Response{Error: &api.Error{Code: api.Code_CODE_ID_TOO_OLD}}, err
 				case sent.Load() && c.then != 0:
 					return &api.Response{Error: &api.Error{Code: c.then}}, nil
 				}

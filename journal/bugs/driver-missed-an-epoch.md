@@ -6,6 +6,6 @@ One leg had been prepared in the new epoch when the request reached a driver tha
 that the driver expects, so in the end it heard only "lost". Since it had seen an open part, it could not say that nothing had happened, and it gave an error that routers do not retry.
 
 By then it had learned the epoch. It now answers that the outcome is unknown, so the router sends the same request again and is told how it ended.
-A transfer also reads its accounts if the store cannot tell its outcome and time is left. A Go program that builds its own legs keeps the doubt if it finds them posted, since it cannot tell whether it is a repeat.
+A transfer also reads its accounts if the store still cannot tell its outcome, as when a leg has been lost. A Go program that builds its own legs keeps the doubt if it finds them posted, since it cannot tell whether it is a repeat.
 
 Each of the two changes alone makes that seed pass. The tests are `TestADriverThatHadNotHeardOfARecoveryGivesTheRetryADefiniteAnswer` and `TestATransferWhoseOutcomeTheStoreHasForgottenIsSettledFromTheAccounts`.
