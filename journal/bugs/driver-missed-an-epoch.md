@@ -8,4 +8,5 @@ that the driver expects, so in the end it heard only "lost". Since it had seen a
 By then it had learned the epoch. It now answers that the outcome is unknown, so the router sends the same request again and is told how it ended.
 A transfer also reads its accounts if the store still cannot tell its outcome, as when a leg has been lost. A Go program that builds its own legs keeps the doubt if it finds them posted, since it cannot tell whether it is a repeat.
 
-Each of the two changes alone makes that seed pass. The tests are `TestADriverThatHadNotHeardOfARecoveryGivesTheRetryADefiniteAnswer` and `TestATransferWhoseOutcomeTheStoreHasForgottenIsSettledFromTheAccounts`.
+The driver's change alone makes that seed pass. The ledger first repeated after any unknown outcome, which did too, but kept a node trying when its caller should have gone elsewhere.
+The tests are `TestADriverThatHadNotHeardOfARecoveryGivesTheRetryADefiniteAnswer` and `TestATransferWhoseOutcomeTheStoreHasForgottenIsSettledFromTheAccounts`.
