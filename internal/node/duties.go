@@ -86,12 +86,7 @@ func (m *member) heartbeat(ctx context.Context) {
 		}
 		return vitals
 	}}
-	var resting time.Time
-	var outcome error
 	system.Repeat(ctx, m.log, "reporting to the liveness range", membership.HeartbeatEvery, func(ctx context.Context) error {
-		if time.Now().Before(resting) {
-			return outcome
-		}
 		// A heartbeat is written on other nodes' disks, and must not hide a stall of ours.
 		// A node with no replicas has no peers to hear.
 		if m.store.Peers.Stalled() || m.store.Monitor.Status().Replicas > 0 && !m.store.Peers.Working() {
@@ -101,9 +96,7 @@ func (m *member) heartbeat(ctx context.Context) {
 		if m.version.Allows(version.Editions) {
 			heart.Rest = membership.RestFor(m.tracker.View().Size())
 		}
-		resting = time.Now().Add(heart.Rest)
-		outcome = heart.Beat(ctx)
-		return outcome
+		return heart.BeatIfDue(ctx)
 	})
 }
 

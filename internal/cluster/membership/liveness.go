@@ -80,9 +80,33 @@ type Heart struct {
 	lastAt   time.Duration
 	lastMono clock.Mono
 	since    time.Duration
+
+	// due is when the rest after the last attempt ends. If that failed, so have all since failingSince.
+	due, failingSince clock.Mono
+	failure           error
 }
 
-// Beat writes one heartbeat. Call it again after HeartbeatEvery and Rest.
+// BeatIfDue is Beat, unless the node is resting. It then returns the last outcome. Call it every HeartbeatEvery.
+//
+// Readers know only of the rest that was written, so another after a failure would read as silence. But all nodes
+// fail together if the range is down or overloaded. So a node rests for as long as it has been failing, up to Rest.
+func (h *Heart) BeatIfDue(ctx context.Context) error {
+	now := h.Clock.Now().Mono
+	if now < h.due {
+		return h.failure
+	}
+	if h.failure == nil {
+		h.failingSince = now
+	}
+	rest := h.Rest
+	if h.failure = h.Beat(ctx); h.failure != nil {
+		rest = min(rest, now.Sub(h.failingSince))
+	}
+	h.due = now.Add(rest)
+	return h.failure
+}
+
+// Beat writes one heartbeat.
 func (h *Heart) Beat(ctx context.Context) error {
 	at, err := readClock(ctx, h.Do)
 	if err != nil {
