@@ -3,6 +3,7 @@ package formation
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -12,11 +13,11 @@ import (
 
 // Probe asks who is at addr now. It calls as a stranger, and so changes nothing there.
 func (n *Node) Probe(ctx context.Context, addr string) (*peerpb.HelloResponse, error) {
-	return n.probe(ctx, addr, &peerpb.HelloRequest{})
+	return n.probe(ctx, addr, helloTimeout, &peerpb.HelloRequest{})
 }
 
-func (n *Node) probe(ctx context.Context, addr string, req *peerpb.HelloRequest) (*peerpb.HelloResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+func (n *Node) probe(ctx context.Context, addr string, timeout time.Duration, req *peerpb.HelloRequest) (*peerpb.HelloResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return peerpb.NewFormationClient(n.cfg.Afresh(addr)).Hello(ctx, req)
 }

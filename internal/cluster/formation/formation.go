@@ -3,10 +3,10 @@
 // are waiting.
 //
 // A new cluster begins only once every node of its plan has promised itself to
-// that plan, durably. A node promises once, so no node is in two clusters. Plans
-// are offered in order of directory ID, and whoever meets a rival plan drops its
-// own and finishes the rival. So concurrent calls of Init cannot block each
-// other, and the next call finishes one that was cut short.
+// that plan, durably. A node promises once, so no node is in two clusters. The nodes
+// that rival plans could contend for are asked in order of directory ID, and whoever
+// meets a rival drops its own plan and finishes that. So concurrent calls of Init
+// cannot block each other, and the next call finishes one that was cut short.
 //
 // Only a member says that a cluster exists. A waiting node repeats no rumour of one,
 // so a cluster whose members are all gone is gone.
@@ -16,6 +16,7 @@ import (
 	"context"
 	"crypto/rand"
 	"maps"
+	mathrand "math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -39,9 +40,9 @@ const (
 	forgetAfter = 3 * time.Second
 	// maxCallers is well above the largest cluster.
 	maxCallers = 4096
-	// A node holds each waiting caller's hello for holdEach times their number, up to
-	// maxHold. A thousand then call it 700 times a second, and not 5,000.
-	holdEach, maxHold = 2 * time.Millisecond, 1300 * time.Millisecond
+	// A node holds each waiting caller's hello for up to holdEach times their number.
+	// A thousand then call it about 200 times a second, and not 5,000.
+	holdEach = 5 * time.Millisecond
 
 	helloTimeout = 2 * time.Second
 	// writeTimeout bounds a call that waits for a disk or for the system ranges.
@@ -103,15 +104,18 @@ type Node struct {
 	callers, members recent[string]
 	// answers has the latest from each address, which is nil if it gave none.
 	answers recent[*peerpb.HelloResponse]
-	// greeting has the addresses that answered our last hello, and owe another.
+	// greeting has the addresses that have yet to answer a hello.
 	greeting map[string]bool
+	// held is how long each address kept the last hello that it answered, if it was a waiting node.
+	held map[string]time.Duration
 }
 
 // New returns a node that is ready to answer.
 func New(cfg Config) *Node {
 	n := &Node{
 		cfg: cfg, instance: rand.Text(), started: cfg.Clock.Now().Mono, entered: make(chan struct{}),
-		callers: recent[string]{}, members: recent[string]{}, answers: recent[*peerpb.HelloResponse]{}, greeting: map[string]bool{},
+		callers: recent[string]{}, members: recent[string]{}, answers: recent[*peerpb.HelloResponse]{},
+		greeting: map[string]bool{}, held: map[string]time.Duration{},
 	}
 	if slices.ContainsFunc(cfg.Promised.GetNodes(), func(c *peerpb.Candidate) bool { return c.Directory == cfg.Self.Directory }) {
 		n.promised = cfg.Promised
@@ -178,6 +182,7 @@ func (n *Node) Hello(ctx context.Context, req *peerpb.HelloRequest) (*peerpb.Hel
 		return resp, nil
 	}
 	resp.Join, resp.Callers, resp.Settled, resp.Bound = n.cfg.Join, n.callers.list(now), n.settled(now), n.cfg.Cluster
+	resp.Promised = n.promised != nil
 	if members := n.members.list(now); len(members) > 0 {
 		resp.Member = members[0]
 	}
@@ -186,17 +191,26 @@ func (n *Node) Hello(ctx context.Context, req *peerpb.HelloRequest) (*peerpb.Hel
 
 func (n *Node) settled(now clock.Mono) bool { return now.Sub(n.started) >= settleTime }
 
-// hold delays the answer to a waiting node, unless there is a cluster to tell it of.
+// hold delays the answer to a waiting node, unless there is a cluster to tell it of. That is the callers'
+// backoff. If they rested instead, a node that restarted would be settled before it had heard from them.
 func (n *Node) hold(ctx context.Context, caller string) {
+	patience := helloTimeout
+	if deadline, set := ctx.Deadline(); set {
+		patience = max(time.Until(deadline), 0)
+	}
 	n.mu.Lock()
-	n.callers.add(caller, "", n.cfg.Clock.Now().Mono)
-	wait := min(time.Duration(len(n.callers))*holdEach, maxHold)
+	wait := min(time.Duration(len(n.callers)+1)*holdEach, patience/2)
+	wait -= mathrand.N(wait/4 + 1) // Callers that started together drift apart.
+	n.callers.add(caller, "", n.cfg.Clock.Now().Mono.Add(wait))
 	n.mu.Unlock()
 	select {
 	case <-n.entered:
 	case <-ctx.Done():
 	case <-time.After(wait):
 	}
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.callers.add(caller, "", n.cfg.Clock.Now().Mono)
 }
 
 // Offer promises the node to the plan, unless it is spoken for.
@@ -241,7 +255,7 @@ func call[Req, Resp any](ctx context.Context, n *Node, addr string, timeout time
 	return method(peerpb.NewFormationClient(conn), ctx, req)
 }
 
-// recent has what was last heard from each address, and when.
+// recent has what was last heard from each address, and when. While a hello is held, that is when it will end.
 type recent[T any] map[string]heard[T]
 
 type heard[T any] struct {

@@ -33,12 +33,17 @@ type world struct {
 	joinsHang atomic.Bool
 	// balanced are the nodes behind the address "balancer".
 	balanced []string
+	// delay is a time.Duration that is added to every call.
+	delay atomic.Int64
 }
 
 type process struct {
 	*Node
 	stop    func()
 	outcome chan Outcome
+	hellos  atomic.Int64
+	// late makes every hello last until its caller gives up.
+	late atomic.Bool
 }
 
 type bubbleClock struct{}
@@ -85,7 +90,7 @@ func (w *world) start(addr string, join ...string) *process {
 		return nil
 	}
 	ctx, stop := context.WithCancel(w.t.Context())
-	p := &process{New(cfg), stop, make(chan Outcome, 1)}
+	p := &process{Node: New(cfg), stop: stop, outcome: make(chan Outcome, 1)}
 	w.nodes[addr] = p
 	go func() {
 		if outcome, err := p.Wait(ctx); err == nil {
@@ -102,7 +107,7 @@ type link struct {
 }
 
 func (l link) Invoke(ctx context.Context, _ string, req, reply any, _ ...grpc.CallOption) (err error) {
-	time.Sleep(time.Duration(rand.Text()[0]%8) * time.Millisecond)
+	time.Sleep(time.Duration(rand.Text()[0]%8)*time.Millisecond + time.Duration(l.w.delay.Load()))
 	l.w.mu.Lock()
 	p := l.w.nodes[l.addr]
 	if len(l.w.balanced) > 0 && l.addr == "balancer" {
@@ -115,6 +120,10 @@ func (l link) Invoke(ctx context.Context, _ string, req, reply any, _ ...grpc.Ca
 	var resp proto.Message
 	switch req := req.(type) {
 	case *peerpb.HelloRequest:
+		if p.hellos.Add(1); p.late.Load() {
+			<-ctx.Done()
+			return ctx.Err()
+		}
 		resp, err = p.Hello(ctx, req)
 	case *peerpb.OfferRequest:
 		resp, err = p.Offer(ctx, req)

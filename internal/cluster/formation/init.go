@@ -25,53 +25,39 @@ const (
 	countedTimeout = 10 * time.Minute
 	// answerTime is kept back from the caller's deadline, so that it learns why.
 	answerTime = 500 * time.Millisecond
+	// hellosAtOnce keeps a node's own handshakes from using up their timeouts. A thousand nodes
+	// that are 75 ms away are first reached in 2.5 s.
+	hellosAtOnce = 128
 )
 
 // Init makes a cluster of the waiting nodes, once there are at least expect of
 // them, unless there is one already. layout is given the nodes in order of
 // address. created is false if the cluster follows another call's plan.
 func (n *Node) Init(ctx context.Context, expect int, layout func(cluster string, nodes []*peerpb.Candidate) ([]byte, error)) (cluster string, created bool, err error) {
-	nodes, cluster, err := n.gatherPatiently(ctx, expect)
-	if err != nil || cluster != "" {
-		return cluster, false, err
+	found, err := n.gatherPatiently(ctx, expect)
+	if err != nil || found.cluster != "" {
+		return found.cluster, false, err
 	}
-	plan := &peerpb.Plan{Cluster: rand.Text(), Nodes: nodes}
-	if plan.Layout, err = layout(plan.Cluster, nodes); err != nil {
+	plan := &peerpb.Plan{Cluster: rand.Text(), Nodes: found.nodes, InTurn: found.inTurn}
+	if plan.Layout, err = layout(plan.Cluster, found.nodes); err != nil {
 		return "", false, err
 	}
-	cluster, err = n.carry(ctx, plan)
+	cluster, err = n.carry(ctx, plan, found.promised)
 	return cluster, cluster == plan.Cluster, err
 }
 
-// carry gets plan or a rival promised by all its nodes, and begins it. It ends,
-// because a rival already holds every node of its own up to the one where it was
-// met, and so can only be stopped further on.
-func (n *Node) carry(ctx context.Context, plan *peerpb.Plan) (cluster string, err error) {
-	inOrder := slices.SortedFunc(slices.Values(plan.Nodes), func(a, b *peerpb.Candidate) int { return cmp.Compare(a.Directory, b.Directory) })
-	for _, c := range inOrder {
-		resp, err := call(ctx, n, c.Addr, writeTimeout, peerpb.FormationClient.Offer, &peerpb.OfferRequest{Directory: c.Directory, Plan: plan})
-		switch {
-		case err != nil:
-			return "", status.Errorf(status.Code(err), "init is unfinished, and safe to repeat: the node at %s: %s", c.Addr, status.Convert(err).Message())
-		case resp.Cluster != "":
-			return resp.Cluster, nil
-		case resp.Rival != nil:
-			return n.carry(ctx, resp.Rival)
-		}
-	}
-	var begins sync.WaitGroup
-	for _, c := range plan.Nodes {
-		begins.Go(func() {
-			// A node that misses this learns of the cluster from the others.
-			_, _ = call(ctx, n, c.Addr, helloTimeout, peerpb.FormationClient.Begin, &peerpb.BeginRequest{Cluster: plan.Cluster})
-		})
-	}
-	begins.Wait()
-	return plan.Cluster, nil
+// census is the waiting nodes, or else the cluster that one of them knows.
+type census struct {
+	cluster string
+	nodes   []*peerpb.Candidate
+	// inTurn is as in Plan.
+	inTurn []string
+	// promised is a node that has promised itself to an earlier plan, or nil.
+	promised *peerpb.Candidate
 }
 
-// gatherPatiently returns the waiting nodes, or the cluster that one of them knows.
-func (n *Node) gatherPatiently(ctx context.Context, expect int) (nodes []*peerpb.Candidate, cluster string, err error) {
+// gatherPatiently repeats gather until nothing is in the way.
+func (n *Node) gatherPatiently(ctx context.Context, expect int) (census, error) {
 	timeout := gatherTimeout
 	if expect > 0 {
 		timeout = countedTimeout
@@ -83,12 +69,12 @@ func (n *Node) gatherPatiently(ctx context.Context, expect int) (nodes []*peerpb
 	defer cancel()
 	var obstacle error
 	for {
-		nodes, cluster, err := n.gather(ctx)
-		if err == nil && cluster == "" && len(nodes) < expect {
-			err = fmt.Errorf("only %d of %d nodes are waiting: start the rest with --join", len(nodes), expect)
+		found, err := n.gather(ctx)
+		if err == nil && found.cluster == "" && len(found.nodes) < expect {
+			err = fmt.Errorf("only %d of %d nodes are waiting: start the rest with --join", len(found.nodes), expect)
 		}
 		if err == nil {
-			return nodes, cluster, nil
+			return found, nil
 		}
 		// A round that was cut short has nothing to tell. A call can fail at the deadline
 		// a moment before ctx ends.
@@ -97,7 +83,7 @@ func (n *Node) gatherPatiently(ctx context.Context, expect int) (nodes []*peerpb
 		}
 		select {
 		case <-ctx.Done():
-			return nil, "", status.Errorf(codes.FailedPrecondition, "no cluster was created: %v", obstacle)
+			return census{}, status.Errorf(codes.FailedPrecondition, "no cluster was created: %v", obstacle)
 		case <-time.After(helloEvery):
 		}
 	}
@@ -105,15 +91,16 @@ func (n *Node) gatherPatiently(ctx context.Context, expect int) (nodes []*peerpb
 
 // gather asks every node that a waiting node names or is named by. All must
 // answer, since a silent one may be in a running cluster.
-func (n *Node) gather(ctx context.Context) (nodes []*peerpb.Candidate, cluster string, obstacle error) {
+func (n *Node) gather(ctx context.Context) (found census, obstacle error) {
 	if cluster, _ := n.state(); cluster != "" {
-		return nil, cluster, nil
+		return census{cluster: cluster}, nil
 	}
 	var (
 		asking  sync.WaitGroup
 		mu      sync.Mutex
 		replies = map[string]reply{}
 		ask     func(addr string)
+		places  = make(chan struct{}, hellosAtOnce)
 	)
 	ask = func(addr string) {
 		if _, asked := replies[addr]; asked {
@@ -121,7 +108,9 @@ func (n *Node) gather(ctx context.Context) (nodes []*peerpb.Candidate, cluster s
 		}
 		replies[addr] = reply{}
 		asking.Go(func() {
+			places <- struct{}{}
 			resp, err := call(ctx, n, addr, helloTimeout, peerpb.FormationClient.Hello, &peerpb.HelloRequest{})
+			<-places
 			r := reply{resp, err, err == nil && leadsOnlyTo(ctx, addr, resp)}
 			mu.Lock()
 			defer mu.Unlock()
@@ -138,20 +127,29 @@ func (n *Node) gather(ctx context.Context) (nodes []*peerpb.Candidate, cluster s
 	mu.Unlock()
 	asking.Wait()
 
-	waiting := map[string]*peerpb.Candidate{}
+	waiting := map[string]reply{}
 	if r := replies[n.cfg.Self.Addr]; r.err == nil && r.Instance != n.instance {
-		return nil, "", takenError(n.cfg.Self.Addr, r.HelloResponse)
+		return census{}, takenError(n.cfg.Self.Addr, r.HelloResponse)
 	}
 	for _, addr := range slices.Sorted(maps.Keys(replies)) {
 		r := replies[addr]
 		if r.GetCluster() != "" {
-			return nil, r.Cluster, nil
+			return census{cluster: r.Cluster}, nil
 		}
 		if obstacle = cmp.Or(obstacle, hindrance(addr, replies)); obstacle == nil {
-			waiting[r.Instance] = r.Self
+			waiting[r.Instance] = r
 		}
 	}
-	return slices.SortedFunc(maps.Values(waiting), func(a, b *peerpb.Candidate) int { return cmp.Compare(a.GetAddr(), b.GetAddr()) }), "", obstacle
+	for _, r := range slices.SortedFunc(maps.Values(waiting), func(a, b reply) int { return cmp.Compare(a.Self.GetAddr(), b.Self.GetAddr()) }) {
+		found.nodes = append(found.nodes, r.Self)
+		if !follows(r, replies) {
+			found.inTurn = append(found.inTurn, r.Self.GetDirectory())
+		}
+		if r.Promised {
+			found.promised = r.Self
+		}
+	}
+	return found, obstacle
 }
 
 // reply is what came of one hello.

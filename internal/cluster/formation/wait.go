@@ -130,13 +130,13 @@ func (n *Node) outcome() Outcome {
 	return Outcome{Cluster: n.member.Cluster, Plan: n.promised}
 }
 
-// mayGreet reports false while an address that answered the last hello has another
-// to answer. That lets a crowded node slow its callers down.
+// mayGreet reports false while an address has a hello to answer. So a crowded node
+// can slow its callers down, and one that is late is not called the more for it.
 func (n *Node) mayGreet(addr string) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	owing := n.greeting[addr]
-	n.greeting[addr] = owing || n.answers[addr].what != nil
+	n.greeting[addr] = true
 	return !owing
 }
 
@@ -148,19 +148,30 @@ func (n *Node) greet(ctx context.Context, addr string) {
 		silent := n.evidence().silent
 		req.Doubted = slices.Concat(silent[:min(len(silent), maxHellos)], []string{n.cfg.Self.Addr})
 	}
+	// A node holds a hello for at most half of its timeout. Allowing for the last hold lets the next be longer.
+	began, allowance := n.cfg.Clock.Now().Mono, 2*n.held[addr]
+	if _, known := n.answers[addr]; known {
+		n.answers.add(addr, last, began.Add(allowance))
+	}
 	n.mu.Unlock()
 
 	var resp *peerpb.HelloResponse
 	if last != nil && last.Self.GetAddr() != addr {
-		resp, _ = n.probe(ctx, addr, req) // It may be a balancer, with a member behind it.
+		resp, _ = n.probe(ctx, addr, helloTimeout+allowance, req) // It may be a balancer, with a member behind it.
 	} else {
-		resp, _ = call(ctx, n, addr, helloTimeout, peerpb.FormationClient.Hello, req)
+		resp, _ = call(ctx, n, addr, helloTimeout+allowance, peerpb.FormationClient.Hello, req)
 	}
 	n.begin(resp.GetCluster())
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	now := n.cfg.Clock.Now().Mono
 	delete(n.greeting, addr)
-	n.answers.add(addr, resp, n.cfg.Clock.Now().Mono)
+	n.answers.add(addr, resp, now)
+	if resp.GetCluster() != "" {
+		delete(n.held, addr)
+	} else if resp != nil {
+		n.held[addr] = now.Sub(began)
+	}
 }
 
 // evidence sums up what the node has lately heard. The caller holds mu.

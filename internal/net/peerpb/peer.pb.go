@@ -312,7 +312,9 @@ type HelloResponse struct {
 	// It has waited long enough to have been called by all who would.
 	Settled bool `protobuf:"varint,6,opt,name=settled,proto3" json:"settled,omitempty"`
 	// The cluster whose data its directory holds. It will enter no other.
-	Bound         string `protobuf:"bytes,11,opt,name=bound,proto3" json:"bound,omitempty"`
+	Bound string `protobuf:"bytes,11,opt,name=bound,proto3" json:"bound,omitempty"`
+	// It has promised itself to some plan.
+	Promised      bool `protobuf:"varint,12,opt,name=promised,proto3" json:"promised,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,13 +426,22 @@ func (x *HelloResponse) GetBound() string {
 	return ""
 }
 
+func (x *HelloResponse) GetPromised() bool {
+	if x != nil {
+		return x.Promised
+	}
+	return false
+}
+
 // Plan is a cluster that has yet to begin.
 type Plan struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Cluster string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Nodes   []*Candidate           `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// What each node needs to create its first replicas.
-	Layout        []byte `protobuf:"bytes,3,opt,name=layout,proto3" json:"layout,omitempty"`
+	Layout []byte `protobuf:"bytes,3,opt,name=layout,proto3" json:"layout,omitempty"`
+	// The directories that are offered the plan one at a time, before the rest. None means all.
+	InTurn        []string `protobuf:"bytes,4,rep,name=in_turn,json=inTurn,proto3" json:"in_turn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +493,13 @@ func (x *Plan) GetNodes() []*Candidate {
 func (x *Plan) GetLayout() []byte {
 	if x != nil {
 		return x.Layout
+	}
+	return nil
+}
+
+func (x *Plan) GetInTurn() []string {
+	if x != nil {
+		return x.InTurn
 	}
 	return nil
 }
@@ -962,7 +980,7 @@ const file_leasekeeper_peer_v1_peer_proto_rawDesc = "" +
 	"\x04addr\x18\x01 \x01(\tR\x04addr\x12\x18\n" +
 	"\adoubted\x18\x02 \x03(\tR\adoubted\x12\x1a\n" +
 	"\breplaces\x18\x03 \x01(\rR\breplaces\x12\x18\n" +
-	"\acluster\x18\x04 \x01(\tR\acluster\"\xb5\x02\n" +
+	"\acluster\x18\x04 \x01(\tR\acluster\"\xd1\x02\n" +
 	"\rHelloResponse\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x122\n" +
 	"\x04self\x18\x02 \x01(\v2\x1e.leasekeeper.peer.v1.CandidateR\x04self\x12\x1a\n" +
@@ -975,11 +993,13 @@ const file_leasekeeper_peer_v1_peer_proto_rawDesc = "" +
 	"\acallers\x18\x04 \x03(\tR\acallers\x12\x16\n" +
 	"\x06member\x18\x05 \x01(\tR\x06member\x12\x18\n" +
 	"\asettled\x18\x06 \x01(\bR\asettled\x12\x14\n" +
-	"\x05bound\x18\v \x01(\tR\x05bound\"n\n" +
+	"\x05bound\x18\v \x01(\tR\x05bound\x12\x1a\n" +
+	"\bpromised\x18\f \x01(\bR\bpromised\"\x87\x01\n" +
 	"\x04Plan\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x124\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1e.leasekeeper.peer.v1.CandidateR\x05nodes\x12\x16\n" +
-	"\x06layout\x18\x03 \x01(\fR\x06layout\"[\n" +
+	"\x06layout\x18\x03 \x01(\fR\x06layout\x12\x17\n" +
+	"\ain_turn\x18\x04 \x03(\tR\x06inTurn\"[\n" +
 	"\fOfferRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12-\n" +
 	"\x04plan\x18\x02 \x01(\v2\x19.leasekeeper.peer.v1.PlanR\x04plan\"Z\n" +
