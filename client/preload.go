@@ -87,6 +87,9 @@ type loader struct {
 	// The rest belongs to the goroutine that is running. Every key before cursor has a route.
 	cursor []byte
 	loaded int
+	// fromEdge means that the next miss loads from the start of its gap. A page from the key itself leaves the part before
+	// it, so that each gap would take several. But a large gap may start far from any traffic, so the two take turns.
+	fromEdge bool
 }
 
 // missed is called under the router's lock, so the loader never calls the router under its own.
@@ -147,12 +150,15 @@ func (l *loader) next() (key []byte, patience time.Duration, more bool) {
 		}
 	}
 	l.mu.Lock()
+	if wanted, fromEdge := l.wanted, l.fromEdge; l.pending {
+		l.pending, l.fromEdge = fromEdge, !fromEdge
+		if l.mu.Unlock(); fromEdge {
+			wanted = l.client.router.GapStart(wanted)
+		}
+		return wanted, askNextAfter, true
+	}
 	defer l.mu.Unlock()
 	more = more && (l.loaded < firstRoutes || l.misses > busyMisses)
-	if l.pending {
-		l.pending = false
-		return l.wanted, askNextAfter, true
-	}
 	l.running = more
 	if l.misses > busyMisses {
 		return l.cursor, askNextAfter, more // Requests may come to wait behind it.

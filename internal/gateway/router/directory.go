@@ -111,6 +111,13 @@ func (r *Router) RangeStart(key []byte) []byte {
 	return key
 }
 
+// GapStart returns the first of the user keys around key that have no route, or else the start of its route.
+func (r *Router) GapStart(key []byte) []byte {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.spaces[api.Space_SPACE_USER].Find(key, false).Start()
+}
+
 // NextGap returns the first user key from key on that has no route, if there is one.
 func (r *Router) NextGap(key []byte) (gap []byte, found bool) {
 	r.mu.Lock()
