@@ -13,6 +13,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/net/dial"
 	"tallybrook.example/leasekeeper/internal/testkit/lab"
@@ -54,6 +56,8 @@ func main() {
 	dir := flag.String("dir", "", "the lab's directory")
 	count := flag.Int("clients", 1000, "how many clients start together")
 	calls := flag.Int("calls", 4, "how many balances each reads, one a second")
+	over := flag.Duration("over", 0, "the time over which the clients' starts are spread")
+	idle := flag.Duration("idle", 10*time.Second, "how long the nodes are watched before the clients start, and after they have finished")
 	flag.Parse()
 	cluster, err := lab.Read(*dir)
 	if err != nil {
@@ -63,9 +67,17 @@ func main() {
 	var failed atomic.Int64
 	var all sync.WaitGroup
 	firsts, serverCPU := make([]time.Duration, *count), workload.LabCPU(cluster)
+	idleCPU := func() time.Duration {
+		before := serverCPU()
+		time.Sleep(*idle)
+		return serverCPU() - before
+	}
+	emptyCPU, emptyMemory := idleCPU(), memory(cluster)
 	before, began := serverCPU(), time.Now()
 	for i := range *count {
 		all.Go(func() {
+			time.Sleep(*over * time.Duration(i) / time.Duration(*count))
+			began := time.Now()
 			// The process ends without closing its clients, so that their connections can be counted.
 			kv, err := client.Dial(context.Background(), cluster.Addrs(), client.Options{Certs: cluster.Certs, Connect: w.connect})
 			for call := 0; err == nil && call < *calls; call++ {
@@ -81,10 +93,30 @@ func main() {
 		})
 	}
 	all.Wait()
+	startCPU := serverCPU() - before - time.Duration(float64(emptyCPU)*float64(time.Since(began))/float64(*idle))
+	heldCPU := idleCPU() - emptyCPU
 	slices.Sort(firsts)
 	each := func(n int64) float64 { return float64(n) / float64(*count) }
 	fmt.Printf("%d of %d clients failed. The first answer took %v at the median, and %v at worst.\n",
 		failed.Load(), *count, firsts[*count/2].Round(time.Millisecond), firsts[*count-1].Round(time.Millisecond))
 	fmt.Printf("For each client: %.1f connections made, %.1f left open, %.0f kB received, %.1f ms of the nodes' CPU.\n",
-		each(w.dialled.Load()), each(w.open.Load()), each(w.received.Load())/1000, each((serverCPU() - before).Milliseconds()))
+		each(w.dialled.Load()), each(w.open.Load()), each(w.received.Load())/1000, each(startCPU.Milliseconds()))
+	fmt.Printf("Each idle client then costs the nodes %.0f µs a second, and %.0f kB of resident memory.\n",
+		each(heldCPU.Microseconds())/idle.Seconds(), each(memory(cluster)-emptyMemory)/1000)
+}
+
+// memory returns the bytes of memory that the nodes have to themselves.
+func memory(cluster *lab.Cluster) (bytes int64) {
+	for _, n := range cluster.Nodes {
+		proc, err := procfs.NewProc(n.PID)
+		if err != nil {
+			log.Fatal(err)
+		}
+		status, err := proc.NewStatus()
+		if err != nil {
+			log.Fatal(err)
+		}
+		bytes += int64(status.RssAnon)
+	}
+	return bytes
 }
