@@ -174,15 +174,14 @@ func (s *Service) admit(desc *ranges.Descriptor, births state.Births) error {
 	if s.Fences.Known.Supersedes(desc) {
 		return fmt.Errorf("range %d is in recovery epoch %d, and some of its keys have gone on to a higher one", desc.ID, desc.RecoveryEpoch())
 	}
-	if desc.RecoveryEpoch() == 0 {
-		return nil
+	if desc.RecoveryEpoch() != 0 {
+		s.LearnEpoch(desc.EpochSpan())
+		s.applySplits(desc, births)
+		s.EnforceEpochs()
 	}
-	s.LearnEpoch(desc.EpochSpan())
-	s.applySplits(desc, births)
-	s.EnforceEpochs()
 	for _, e := range s.replicas.Overlapping(desc) {
-		if e.Desc.RecoveryEpoch() < desc.RecoveryEpoch() {
-			return fmt.Errorf("range %d is in an older recovery epoch than range %d, and has yet to apply its log", e.Desc.ID, desc.ID)
+		if e.Desc.RecoveryEpoch() < desc.RecoveryEpoch() || s.leaving(e.Replica) {
+			return fmt.Errorf("range %d is in an older recovery epoch or another history than range %d, and has yet to apply its log", e.Desc.ID, desc.ID)
 		}
 	}
 	return nil

@@ -3,7 +3,6 @@ package lifecycle
 import (
 	"bytes"
 	"fmt"
-	"maps"
 	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
@@ -79,16 +78,15 @@ func (in *Incoming) checkForks() error {
 		if desc.Absorbs(e.Desc) {
 			continue // Its replicas and its log have other numbers, and it may well go on leading.
 		}
-		// A recovery's own copy is never accepted, and replaces what the operator has chosen to.
-		if _, disputed := s.disputed[e.Replica]; in.accepted && (in.conflictsWith(e.Replica) || e.Desc.ID != desc.ID && disputed) {
-			s.StopForked(e.Replica)
-			forked = true
-		}
 		// Splits raise terms, so another history's parent looks like one that is behind. Only its followers can tell a leader which it is.
-		if r := e.Replica; e.Desc.ID != desc.ID && e.Desc.Generation < desc.Generation && r.Group.Leading() && r.HearsQuorum() {
-			if in.conflictsWith(r) {
-				s.disputed[r] = e.Desc.RecoveryEpoch()
-			}
+		r := e.Replica
+		goesOn := e.Desc.ID != desc.ID && e.Desc.Generation < desc.Generation && r.Group.Leading() && r.HearsQuorum()
+		// A recovery's own copy is never accepted, and replaces what the operator has chosen to.
+		// A leader accepts no half, and must stop all the same, since a later half would not show the conflict.
+		if (in.accepted || goesOn) && in.conflictsWith(r) {
+			s.StopForked(r)
+			forked = true
+		} else if goesOn {
 			return fmt.Errorf("range %d has gone on here without the split that made range %d", e.Desc.ID, desc.ID)
 		}
 	}
@@ -96,12 +94,6 @@ func (in *Incoming) checkForks() error {
 		return fmt.Errorf("range %d has another history on node %d, which waits for 'leasekeeper recover'", desc.ID, s.loop.Node)
 	}
 	return nil
-}
-
-func (s *Service) forgetDisputes() {
-	maps.DeleteFunc(s.disputed, func(r *replicas.Replica, in ranges.RecoveryEpoch) bool {
-		return r.Closed || r.State.Desc.RecoveryEpoch() != in
-	})
 }
 
 // conflictsWith reports whether the snapshot cannot follow from a replica whose generation is no higher.
@@ -141,15 +133,19 @@ func (s *Service) StopForked(r *replicas.Replica) {
 		return
 	}
 	s.startLeaving(r, s.StopForked)
-	s.loop.Post(func() {
-		s.afterWholeLog(r, func() {
-			desc := r.State.Desc
-			s.replicas.Close(r)
-			s.Installs = append(s.Installs, desc)
-			whole := Keep{Remnant: state.Remnant{State: r.State, Span: desc.Span}, Why: OfAnotherHistory}
-			s.enqueueSave(&saveJob{copy: whole, saved: func() { s.disown(r) }})
-		})
-	}, nil)
+	s.loop.Post(func() { s.saveForked(r) }, nil)
+}
+
+// saveForked closes a replica that is leaving, and saves its keys.
+func (s *Service) saveForked(r *replicas.Replica) {
+	s.afterWholeLog(r, func() {
+		desc := r.State.Desc
+		s.noteStop(r)
+		s.replicas.Close(r)
+		s.Installs = append(s.Installs, desc)
+		whole := Keep{Remnant: state.Remnant{State: r.State, Span: desc.Span}, Why: OfAnotherHistory}
+		s.enqueueSave(&saveJob{copy: whole, saved: func() { s.disown(r) }})
+	})
 }
 
 func (s *Service) leaving(r *replicas.Replica) bool { return s.leavers[r] != nil }
@@ -182,8 +178,8 @@ func (s *Service) afterWholeLog(r *replicas.Replica, then func()) {
 }
 
 // disown turns a closed replica, whose keys have been saved, into a stopped remnant. It empties
-// the log before the replica goes from the engine. A crash in between leaves its old keys, whose
-// conflict is found again.
+// the log before the replica goes from the engine. A crash in between leaves its old keys, and
+// resumeStops stops them again.
 func (s *Service) disown(r *replicas.Replica) {
 	desc := r.State.Desc
 	s.loop.Host.Disown(r.Group.Key())

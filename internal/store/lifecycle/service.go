@@ -36,10 +36,8 @@ type Service struct {
 	saver      saver
 	shelf      shelf
 	pleas      pleas
-	// disputed has the leaders that have refused a half of another history. The snapshot of a later
-	// half may be the first to come once they no longer lead, and would not show the conflict.
-	// Each has the recovery epoch that it was in, since an override settles the dispute.
-	disputed map[*replicas.Replica]ranges.RecoveryEpoch
+	// resumed has the replicas that were being stopped when the last process ended.
+	resumed []*replicas.Replica
 	// leavers has the replicas that heed no message, because they are about to stop or be fenced.
 	// Each has the method that it is leaving by.
 	leavers map[*replicas.Replica]func(*replicas.Replica)
@@ -62,8 +60,7 @@ type Service struct {
 func New(l *loop.Loop, peers *peer.Set, server *serve.Server, applier *apply.Applier, set *replicas.Set) *Service {
 	return &Service{
 		loop: l, peers: peers, server: server, applier: applier, replicas: set,
-		disputed: map[*replicas.Replica]ranges.RecoveryEpoch{},
-		leavers:  map[*replicas.Replica]func(*replicas.Replica){}, resisting: map[*replicas.Replica]clock.Mono{},
+		leavers: map[*replicas.Replica]func(*replicas.Replica){}, resisting: map[*replicas.Replica]clock.Mono{},
 	}
 }
 
@@ -131,15 +128,15 @@ func (s *Service) Start(found *Stored) error {
 	}
 	s.adoptLeftovers(found.notes)
 	s.standDown(found.holed)
-	return nil
+	return s.resumeStops()
 }
 
 // Tick goes on with the copies that wait for room.
 func (s *Service) Tick() {
+	s.saveResumed()
 	s.saveNext()
 	s.forgetOverrides()
 	s.forgetMerges()
-	s.forgetDisputes()
 }
 
 // checkBothKept notices a log or an engine that has lost all its files, and so has
