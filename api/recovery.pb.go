@@ -385,6 +385,8 @@ type RangeCopy struct {
 	Books *BooksTerms `protobuf:"bytes,17,opt,name=books,proto3" json:"books,omitempty"`
 	// The rebooted nodes that keep the replica's range from a quorum, although it hears a majority.
 	UnprovedVoters []uint32 `protobuf:"varint,45,rep,packed,name=unproved_voters,json=unprovedVoters,proto3" json:"unproved_voters,omitempty"`
+	// The range has a quorum only by an operator's word, and cannot use that, because the log has a seal that may not have committed.
+	SealInDoubt bool `protobuf:"varint,46,opt,name=seal_in_doubt,json=sealInDoubt,proto3" json:"seal_in_doubt,omitempty"`
 	// The copy is of a replica that met another history of its keys, saved them and stopped.
 	Forked bool `protobuf:"varint,50,opt,name=forked,proto3" json:"forked,omitempty"`
 	// The replica is known to remember all that it has acknowledged. After a reboot that is not
@@ -548,6 +550,13 @@ func (x *RangeCopy) GetUnprovedVoters() []uint32 {
 		return x.UnprovedVoters
 	}
 	return nil
+}
+
+func (x *RangeCopy) GetSealInDoubt() bool {
+	if x != nil {
+		return x.SealInDoubt
+	}
+	return false
 }
 
 func (x *RangeCopy) GetForked() bool {
@@ -1223,7 +1232,7 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"7\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"\xab\x06\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"\xcf\x06\n" +
 	"\tRangeCopy\x12/\n" +
 	"\aapplied\x18\x01 \x01(\v2\x15.leasekeeper.v1.RangeR\aapplied\x12+\n" +
 	"\x05range\x18\x02 \x01(\v2\x15.leasekeeper.v1.RangeR\x05range\x12+\n" +
@@ -1243,7 +1252,8 @@ const file_leasekeeper_v1_recovery_proto_rawDesc = "" +
 	"\rapplied_index\x18\x0f \x01(\x04R\fappliedIndex\x12\x1c\n" +
 	"\timporting\x18\x10 \x01(\bR\timporting\x120\n" +
 	"\x05books\x18\x11 \x01(\v2\x1a.leasekeeper.v1.BooksTermsR\x05books\x12'\n" +
-	"\x0funproved_voters\x18- \x03(\rR\x0eunprovedVoters\x12\x16\n" +
+	"\x0funproved_voters\x18- \x03(\rR\x0eunprovedVoters\x12\"\n" +
+	"\rseal_in_doubt\x18. \x01(\bR\vsealInDoubt\x12\x16\n" +
 	"\x06forked\x182 \x01(\bR\x06forked\x12&\n" +
 	"\x0eproved_current\x18\x8c\x01 \x01(\bR\rprovedCurrent\"7\n" +
 	"\bOldFiles\x12\x17\n" +

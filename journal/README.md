@@ -117,6 +117,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [allocator](allocator.md) | Moving replicas with no master |
 | [range-sizes](range-sizes.md) | Knowing a range's size without reading it |
 | [merges](merges.md) | Sealing a small range and carrying it in its neighbour's log, and scans that read ahead |
+| [forks-and-merges](forks-and-merges.md) | Three ways in which a restart, a merge or a seal hid a second history |
 | [residency](residency.md) | Confining keys to regions, zones, and erasing what a replica leaves behind |
 | [placement-by-load](placement-by-load.md) | Returning regions, full disks and hot holders |
 | [moving-for-load-and-bytes](moving-for-load-and-bytes.md) | Spreading a busy or growing span, and measuring the distance of a later region |

@@ -30,7 +30,7 @@ Nearly all of the store leaned on one fact: a replica only ever loses keys. So t
 | Make a third range from snapshots of both | Both stop for a snapshot's time, and the new range needs a first majority that no log gives it | Not built |
 | **Seal the right range for good, and carry its contents in the left range's log** | The right range fits in an entry | Built |
 
-Only small ranges are worth merging, so the last costs nothing that matters. The limit is 4 MiB. The two ranges need share no node, a node that is down holds nothing up, and a replica's state still follows from its log alone.
+Only small ranges are worth merging, so the last costs nothing that matters. The limit is 4 MiB. The two ranges need share no node, a node that goes down after the seal holds nothing up, and a replica's state still follows from its log alone.
 
 A seal is final. Calling one off would need proof that no merge can commit, from a left range that may itself have split, merged and split again. And it would gain nothing, since that proof needs the left range to be served, and then the merge can finish.
 So whichever range ends at a sealed one can always merge it, and any sealed replica can hand it over, with no lease.
@@ -93,6 +93,6 @@ Neighbours that are sealed at once are merged one after another, and serve nothi
 - A range of over 4 MiB never merges into the one before it, and nor do two ranges in different recovery epochs.
 - While the left range is down, a range that was sealed just then is down too. `recover` rebuilds both.
 - A restored cluster's boundaries are all permanent.
-- A fork, which takes a machine restored with its memory, is not noticed in a range that one history has merged away. Nor does a false `node confirm` start an epoch in a range whose surviving logs end with a seal.
+- A range is sealed only while all its replicas answer, and `node confirm` cannot finish a seal. [Each once hid a loss](forks-and-merges.md).
 - A copy that an override went on without is saved whenever a merge lies between the two, even if it has no write of its own.
 - A node that has lost a range's descriptor to damage keeps that range's log for good, if the range is merged before it is refilled.

@@ -7,4 +7,4 @@ While the parent led, it refused them all. Once it had lost its majority, whiche
 
 Bisecting led to a change in the choice of heirs, before which none of 704 runs failed. That change has nothing to do with forks, and we take it to have only altered the order of the retries.
 
-A leader that refuses a conflicting half now remembers that, and then stops and saves its keys for any half. The memory does not outlive a restart, and a parent that never sees the first half is still replaced, as [the guarantees](../../docs/guarantees.md#assumptions) allow for such a machine. A new test tries twelve timings, of which six failed before.
+A leader that is offered a conflicting half now stops and saves its keys. At first it only remembered the offer, [which a restart undid](../forks-and-merges.md). A parent that never sees the first half is still replaced, as [the guarantees](../../docs/guarantees.md#assumptions) allow for such a machine. A new test tries twelve timings, of which six failed before.

@@ -202,7 +202,7 @@ func (p *Plan) works(s *stretch, desc *ranges.Descriptor) bool {
 	}
 	// If the range has split these keys off, its voters say nothing about theirs.
 	now := p.latest[desc.ID]
-	return keys.Span{Start: now.GetStart(), End: now.GetEnd()}.Covers(s.span) && desc.Majority(able) && !s.stranded()
+	return keys.Span{Start: now.GetStart(), End: now.GetEnd()}.Covers(s.span) && desc.Majority(able) && !s.stranded() && !s.sealInDoubt(desc)
 }
 
 // awaitsProof reports whether h runs on a copied directory that a silent node may be keeping

@@ -105,6 +105,7 @@ func TestWhichRangesAreRebuiltAndFromWhat(t *testing.T) {
 	merged := func(node uint32) held {
 		return held{node: node, id: 9, generation: 4, term: 2, index: 30, edit: func(c *api.RangeCopy) { c.Range.Merged = 4 }}
 	}
+	inDoubt := func(c *api.RangeCopy) { c.SealInDoubt, c.ProvedCurrent = true, false }
 	old := func(c *api.RangeCopy) { c.OldFiles = &api.OldFiles{NodeId: 3} }
 	remnant := func(c *api.RangeCopy) { c.Remnant, c.Span.Start = true, []byte("m") }
 	for _, c := range []struct {
@@ -135,6 +136,9 @@ func TestWhichRangesAreRebuiltAndFromWhat(t *testing.T) {
 		{name: "a sealed range will be merged", answering: []uint32{1, 2, 3}, copies: []held{left(1), left(2), left(3), sealed(1), sealed(2), sealed(3)}},
 		{name: "unless the one before it is rebuilt", answering: []uint32{1, 2, 3}, copies: []held{with(left(1), old), sealed(1), sealed(2), sealed(3)},
 			want: `9 ["", "m") on 1 2; 10 ["m", end) on 1 2 3`},
+		{name: "no confirmation can settle a seal", answering: []uint32{1, 2, 3},
+			copies: []held{whole(1, 2, 5), with(whole(2, 2, 6), inDoubt), whole(3, 2, 5)}, want: `9 ["", end) on 2 1 3`},
+		{name: "but a merge does", answering: []uint32{1, 2, 3}, copies: []held{merged(1), merged(2), with(sealed(3), inDoubt)}},
 		{name: "no copy is left", answering: []uint32{1, 2, 3}, copies: []held{left(1), left(2), left(3)}, want: `missing ["m", end)`},
 		{name: "and the operator accepts that", answering: []uint32{1, 2, 3}, copies: []held{left(1), left(2), left(3)}, createEmpty: true, want: `new ["m", end) on 1 2 empty`},
 		{name: "a sound replica will repair the others", answering: []uint32{1, 2, 3}, copies: []held{with(whole(1, 2, 5), stranded), with(whole(2, 2, 5), stranded), whole(3, 2, 5)}},

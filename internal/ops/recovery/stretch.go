@@ -194,3 +194,10 @@ func (s *stretch) stranded() bool {
 	return slices.ContainsFunc(live, func(c *Copy) bool { return c.GetStranded() }) &&
 		!slices.ContainsFunc(live, func(c *Copy) bool { return len(c.GetDamaged()) == 0 && !c.GetLostRequestIds() })
 }
+
+// sealInDoubt reports whether desc's range cannot go on even with the disks that an operator has confirmed.
+func (s *stretch) sealInDoubt(desc *ranges.Descriptor) bool {
+	return !desc.Sealed && slices.ContainsFunc(s.copies, func(c *Copy) bool {
+		return c.live() && c.GetSealInDoubt() && c.GetApplied().GetId() == uint64(desc.ID)
+	})
+}

@@ -70,7 +70,7 @@ func (s *Service) Copies(r *replicas.Replica) (copies []*api.RangeCopy) {
 		held.AppliedIndex, held.ProvedCurrent = r.State.Applied.Index, r.ProvedCurrent()
 		if st.Desc.ID == r.State.Desc.ID {
 			held.Last, held.HeardUnixMilli = lifecycle.PositionProto(o.Final.Applied), o.Final.ExtendedAt().UnixMilli()
-			held.UnprovedVoters = r.UnprovedVoters()
+			held.UnprovedVoters, held.SealInDoubt = r.UnprovedVoters(), r.SealInDoubt()
 		}
 		if r.Damaged() {
 			stranded, mended := repair.DamageOf(r)

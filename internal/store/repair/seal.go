@@ -2,7 +2,6 @@ package repair
 
 import (
 	"fmt"
-	"slices"
 
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/storage/state"
@@ -16,8 +15,8 @@ const sealSlack = 64 << 10
 // Seal stops a range that this node serves, for good, if it is still at the given generation. The caller must then
 // have the range before it merge its Contents. If the store stops, done may not be called.
 //
-// One replica's keys will replace all the others, so they are compared first. And a seal
-// cannot be undone, so the contents are measured first.
+// One replica's keys will replace all the others, so every one must first show that it has the same. One that is away
+// could be of another history, which nothing would show after the merge. And a seal cannot be undone, so the contents are measured first.
 func (s *Service) Seal(id ranges.ID, generation uint64, done func(error)) {
 	s.replicas.AsHolder(id, done, func(r *replicas.Replica) error {
 		if _, err := r.State.Sealable(); err != nil {
@@ -25,10 +24,14 @@ func (s *Service) Seal(id ranges.ID, generation uint64, done func(error)) {
 		} else if r.State.Size > state.MaxContents && !r.State.Unmeasured {
 			return state.ErrTooLarge
 		}
+		for _, member := range r.State.Desc.Replicas {
+			if member.ID != r.Self && !s.peers.Reaches(member.Node) {
+				return fmt.Errorf("%w: range %d cannot be merged while its replica on node %d is away", replicas.ErrBusy, id, member.Node)
+			}
+		}
 		Of(r).compare(comparison{done: func(c *comparison, err error) {
-			agreed := func(member ranges.Replica) bool { return slices.Contains(c.result.Agreed, member.Node) }
-			if err == nil && (len(c.result.Differed) > 0 || !r.State.Desc.Majority(agreed)) {
-				err = fmt.Errorf("%w: too few replicas of range %d are known to agree", replicas.ErrBusy, id)
+			if err == nil && len(c.result.Differed)+len(c.result.Unchecked) > 0 {
+				err = fmt.Errorf("%w: not all replicas of range %d are known to agree", replicas.ErrBusy, id)
 			}
 			if err != nil {
 				done(err)

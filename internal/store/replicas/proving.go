@@ -138,13 +138,24 @@ func (r *proving) enrolled(member ranges.Replica) bool {
 // since the range must then start a new recovery epoch.
 func (r *proving) considerOverride() {
 	r.pending, r.overrideTerm = r.loggedNames(), 0
+	// A sealed range can start no epoch, so nothing would save the writes of a silent voter that had overwritten the seal.
+	if r.needsOverride() && !r.Outlook().Final.Desc.Sealed {
+		r.overrideTerm = r.Group.Standing().Term + 1
+	}
+}
+
+// needsOverride reports whether the range has a quorum only if confirmed disks count.
+func (r *proving) needsOverride() bool {
 	needsWord := func(votes func(ranges.Replica) bool) bool {
 		return !r.doubtsIf(false).Quorum(r.State.Desc, votes) && r.Doubts().Quorum(r.State.Desc, votes)
 	}
 	// A straggler may have recovered, which only a new leader can find out.
-	if len(r.doubtsIf(false)) > 0 && (needsWord(r.mayVote) || needsWord(r.answers)) {
-		r.overrideTerm = r.Group.Standing().Term + 1
-	}
+	return len(r.doubtsIf(false)) > 0 && (needsWord(r.mayVote) || needsWord(r.answers))
+}
+
+// SealInDoubt reports whether only a silent voter or a recovery can settle a seal in the log. One that has applied needs no leader.
+func (r *Replica) SealInDoubt() bool {
+	return !r.State.Desc.Sealed && r.Group.Standing().Leader == 0 && r.proving.needsOverride() && r.Outlook().Final.Desc.Sealed
 }
 
 // restartProving follows a change of term or leader.
