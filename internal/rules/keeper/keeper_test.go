@@ -118,7 +118,7 @@ func TestLeader(t *testing.T) {
 		{"no renewal without one", func(s *scene) { s.RenewAt = now; s.quiet(resignAfter-1, 3, 4, 5) }, Wait, NoMajority, 0},
 		{"without one for too long", func(s *scene) { s.quiet(resignAfter, 3, 4, 5) }, StepDown, NoMajority, 0},
 		{"doubted, with a majority", func(s *scene) { s.DoubtedAt = now; s.quiet(time.Hour, 4, 5) }, Wait, AtHome, 0},
-		{"doubted, without one", func(s *scene) { s.DoubtedAt = now; s.quiet(health.Silence, 3, 4, 5) }, StepDown, NoMajority, 0},
+		{"doubted, without one", func(s *scene) { s.DoubtedAt = now; s.quiet(health.Silence, 3, 4, 5) }, StepDown, NoMajority, 1},
 		{"doubted long ago", func(s *scene) { s.DoubtedAt = now.Add(-health.Silence); s.quiet(health.Silence, 3, 4, 5) }, Wait, NoMajority, 0},
 		{"lapsed, within the grace", func(s *scene) { s.RenewAt, s.Lapses = now, now.Add(1-userTiming.Grace) }, Renew, Renewing, 0},
 		{"past it", func(s *scene) { s.RenewAt, s.Lapses = now, now.Add(-userTiming.Grace) }, StepDown, Stuck, 0},

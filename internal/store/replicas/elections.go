@@ -9,6 +9,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/health"
 	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
+	"tallybrook.example/leasekeeper/internal/store/peer"
 )
 
 // Election is one replica's part in choosing its range's leader.
@@ -16,10 +17,14 @@ type Election struct {
 	*Replica
 	// since is when the leader or the term last changed.
 	since clock.Mono
+	// ledTerm is the latest in which it has known a leader.
+	ledTerm uint64
 	// campaigns counts those since a leader was last known, and backoffUntil is the
 	// earliest time for the next.
 	campaigns    int
 	backoffUntil clock.Mono
+	// asideUntil is the part of backoffUntil that is not for any one election.
+	asideUntil clock.Mono
 	// heldBackAt is when it last learned of an election that is under way, or zero.
 	heldBackAt clock.Mono
 	// firstInLine is the other replica that is expected to take over a range with no leader, or zero.
@@ -37,7 +42,10 @@ func (r *Election) Since() clock.Mono { return r.since }
 func (r *Election) Campaigns() int { return r.campaigns }
 
 // StandAside keeps the replica from campaigning for so long.
-func (r *Election) StandAside(length time.Duration) { r.backoffUntil = r.set.Loop.Now.Mono.Add(length) }
+func (r *Election) StandAside(length time.Duration) {
+	r.asideUntil = r.set.Loop.Now.Mono.Add(length)
+	r.backoffUntil = r.asideUntil
+}
 
 // campaign starts with a pre-vote, unless the replica is to stand at once.
 func (r *Election) campaign(atOnce bool) {
@@ -111,6 +119,21 @@ func (r *Election) usualSync() time.Duration {
 func (r *Election) HoldBack() {
 	r.backoffUntil = max(r.backoffUntil, r.set.Loop.Now.Mono.Add(keeper.ElectionTime+r.electionExtension()))
 	r.heldBackAt = r.set.Loop.Now.Mono
+}
+
+// end follows the finding of a leader. The time that its election was given ends too. In a storm that is over a
+// second, and if the winner were deposed meanwhile, every replica would wait it out before any campaigned.
+func (r *Election) end() {
+	r.campaigns, r.outrun, r.reclaiming, r.heldBackAt = 0, 0, false, 0
+	r.backoffUntil, r.ledTerm = min(r.backoffUntil, r.asideUntil), r.Group.Standing().Term
+}
+
+// shuns reports whether m is from a leader that is being replaced. The winner of the election that the replica is
+// waiting for is never that, however late its heartbeats: it would find its first entry lost only after peer.FollowerCheck.
+func (r *Election) shuns(m *consensus.Message, from *peer.Link) bool {
+	now := r.set.Loop.Now.Mono
+	return (m.Kind == consensus.Append || m.Kind == consensus.Ping) && m.Term == r.Group.Standing().Term && m.Term == r.ledTerm &&
+		keeper.Shuns(r.backoffUntil, from.Quiet(now), now)
 }
 
 // Reclaim has a leader campaign at once, when a later term has deposed it and brought no

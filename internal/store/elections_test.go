@@ -1,0 +1,60 @@
+package store
+
+import (
+	"testing"
+	"time"
+
+	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/store/loop"
+)
+
+// startMove returns once the target has stood for election and the voter has heard of that.
+func (c *cluster) startMove(holder, target, voter *node) {
+	c.advance(3 * time.Second)
+	term := holder.Replicas.Get(theRange).Group.Standing().Term
+	holder.Replicas.Transfer(theRange, target.loop.Node, func(error) {})
+	c.await("the request for votes", func() bool { return voter.Replicas.Get(theRange).Group.Standing().Term > term })
+}
+
+// The rival has missed the end of the election, and stands before the winner has committed anything. The voters refuse it
+// for its short log, and must not then wait out the time that the first election was given.
+func TestWinnerIsSoonReelectedWhenALateRivalDeposesIt(t *testing.T) {
+	c, holder := newCluster(t, voters(5)...)
+	winner := c.other(holder)
+	rival := c.other(winner)
+	c.startMove(holder, winner, rival)
+	rival.deaf = true
+	won := winner.Replicas.Get(theRange)
+	c.await("the election", won.Group.Leading)
+	for _, n := range c.others(rival) {
+		n.stalled[loop.LogLane] = true
+	}
+	c.advance(2 * step)
+	rival.Replicas.Get(theRange).Group.Stand()
+	c.await("the winner to be deposed", func() bool { return !won.Group.Leading() })
+	for _, n := range c.nodes {
+		n.stalled[loop.LogLane] = false
+	}
+	c.promptlyReplaced(winner, rival)
+}
+
+// The votes are slow to come, and the candidate's disk has a hiccup meanwhile, so its heartbeats are late when it wins.
+func TestVotersTakeTheFirstEntryOfAWinnerThatIsLate(t *testing.T) {
+	c, holder := newCluster(t, voters(5)...)
+	winner := c.other(holder)
+	voter := c.other(winner)
+	c.startMove(holder, winner, voter)
+	for _, n := range c.nodes {
+		n.stalled[loop.LogLane] = true
+	}
+	c.await("the candidate to be a suspect", func() bool { return voter.Peers.QuietOf(winner.loop.Node) >= health.Suspicion })
+	for _, n := range c.others(winner) {
+		n.stalled[loop.LogLane] = false
+	}
+	won := winner.Replicas.Get(theRange)
+	c.await("the election", won.Group.Leading)
+	c.advance(2 * step)
+	if got := &voter.Replicas.Get(theRange).Group; got.Standing() != won.Group.Standing() || got.Last() != won.Group.Last() {
+		t.Errorf("the voter has %+v and entry %d, and the winner %+v and entry %d", got.Standing(), got.Last(), won.Group.Standing(), won.Group.Last())
+	}
+}
