@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/store/consensus"
 	"tallybrook.example/leasekeeper/internal/store/loop"
 )
 
@@ -56,5 +57,20 @@ func TestVotersTakeTheFirstEntryOfAWinnerThatIsLate(t *testing.T) {
 	c.advance(2 * step)
 	if got := &voter.Replicas.Get(theRange).Group; got.Standing() != won.Group.Standing() || got.Last() != won.Group.Last() {
 		t.Errorf("the voter has %+v and entry %d, and the winner %+v and entry %d", got.Standing(), got.Last(), won.Group.Standing(), won.Group.Last())
+	}
+}
+
+func TestHolderCallsAMoveOffWhenItsTargetDeclines(t *testing.T) {
+	c, holder := newCluster(t, voters(3)...)
+	target := c.other(holder)
+	c.advance(3 * time.Second)
+	target.stalled[loop.LogLane] = true // So that it does not take over meanwhile.
+	holder.Replicas.Transfer(theRange, target.loop.Node, func(error) {})
+	c.advance(step)
+	r := holder.Replicas.Get(theRange)
+	decline := consensus.Message{Range: theRange, Kind: consensus.Decline, From: target.Replicas.Get(theRange).Self, To: r.Self, Term: r.Group.Standing().Term}
+	r.Receive(&decline, holder.Peers.Link(target.loop.Node))
+	if c.advance(step); holder.loop.Counters.FailedMoves != 1 {
+		t.Errorf("it has started %d moves, and called %d off", holder.loop.Counters.Moves, holder.loop.Counters.FailedMoves)
 	}
 }

@@ -40,7 +40,7 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 	// majority or lacks entries cannot win.
 	quorum := hearsQuorum(r, nodes, health.Silence)
 	unproved := !quorum && r.Desc.Majority(func(member ranges.Replica) bool { return hears(r, nodes(member.Node), health.Silence) })
-	leaderless := reason != Stuck
+	leaderless, silent := reason != Stuck, reason == LeaderSilent
 	switch {
 	case r.Outdated:
 		_, first := rank(r, nodes)
@@ -60,6 +60,9 @@ func follow(r *Range, nodes Nodes, now clock.Mono) Decision {
 		if r.Desc.System() {
 			// Its peers may be healthy only by the timeout extension, so that no event will come.
 			d.Next = OnTick(now + 1)
+		} else if silent && now < vacant.Add(hiccup) {
+			// A fetch would make a leader that needs this voter step down, in every range that the two share.
+			d.Fetch, d.Next = false, vacant.Add(hiccup)
 		}
 		return d
 	}

@@ -29,4 +29,7 @@ func (r *Leadership) takeDecline(m *consensus.Message) {
 		r.declinedUntil = map[ranges.ReplicaID]clock.Mono{}
 	}
 	r.declinedUntil[m.From] = r.set.Loop.Now.Mono.Add(keeper.TimingOf(r.State.Desc).Lease)
+	if r.Phase == keeper.Moving {
+		r.Poke()
+	}
 }

@@ -12,7 +12,7 @@ import (
 // abortsMoveAt returns when a leader that is Moving takes the lease back.
 func (r *Leadership) abortsMoveAt() clock.Mono {
 	s := r.set
-	if !s.Peers.Reaches(r.Member(r.handover.sentTo).Node) {
+	if target := r.handover.sentTo; !s.Peers.Reaches(r.Member(target).Node) || r.declinedUntil[target] > s.Loop.Now.Mono {
 		return 0
 	}
 	// A target that is only slow would still campaign, and depose the holder that had taken the lease back.
