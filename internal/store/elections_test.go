@@ -1,10 +1,13 @@
 package store
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/health"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/store/consensus"
 	"tallybrook.example/leasekeeper/internal/store/loop"
 )
@@ -72,5 +75,29 @@ func TestHolderCallsAMoveOffWhenItsTargetDeclines(t *testing.T) {
 	r.Receive(&decline, holder.Peers.Link(target.loop.Node))
 	if c.advance(step); holder.loop.Counters.FailedMoves != 1 {
 		t.Errorf("it has started %d moves, and called %d off", holder.loop.Counters.Moves, holder.loop.Counters.FailedMoves)
+	}
+}
+
+// The holder had enough leases for their elections to take a second, which is no reason to wait that long for a pre-vote.
+func TestPreVoteThatIsLostInAStormIsSoonSentAgain(t *testing.T) {
+	c, holder := newCluster(t, voters(3)...)
+	c.advance(3 * time.Second)
+	holder.muted = true
+	c.advance(step)
+	survivors := c.others(holder)
+	for _, n := range survivors {
+		n.Peers.Link(holder.loop.Node).Latest.Work = health.Work{Leases: 2000, Load: 2000}
+	}
+	var candidate *node
+	c.overhear = func(from, _ ranges.NodeID, _ []byte) {
+		if n := c.nodes[from-1]; candidate == nil && n.Replicas.Get(theRange).Election().Campaigns() > 0 {
+			candidate, n.deaf = n, true
+		}
+	}
+	c.await("a pre-vote", func() bool { return candidate != nil })
+	c.advance(health.Tick)
+	candidate.deaf = false
+	if c.advance(2 * keeper.ElectionTime); !slices.ContainsFunc(survivors, (*node).serving) {
+		t.Error("the range has no holder")
 	}
 }

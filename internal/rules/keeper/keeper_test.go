@@ -405,3 +405,17 @@ func TestATimeoutExtensionLetsNoSlowNodeLeadASystemRange(t *testing.T) {
 		{"its leader does not wait longer either", lagging(api.Space_SPACE_SYSTEM, time.Second), StepDown, NoMajority, 0},
 	})
 }
+
+func TestFollowerWithNoMajoritySitsOutAHiccupBeforeItFetches(t *testing.T) {
+	for _, c := range []struct {
+		quiet time.Duration
+		fetch bool
+	}{{health.Silence, false}, {health.Silence + hiccup - 1, false}, {health.Silence + hiccup, true}} {
+		s := newScene(2, 1)
+		s.quiet(time.Minute, 3, 4)
+		s.quiet(c.quiet, 1)
+		if d := s.decide(now); d.Reason != NoMajority || d.Fetch != c.fetch || !d.Fetch && d.Next != now.Add(health.Silence+hiccup-c.quiet) {
+			t.Errorf("with its leader quiet for %v: got %+v", c.quiet, d)
+		}
+	}
+}

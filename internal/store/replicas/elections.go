@@ -55,7 +55,8 @@ func (r *Election) campaign(atOnce bool) {
 		// Whatever has made its campaigns fail may end at any moment, and the range then has 3 s to find a holder.
 		attempts = min(attempts, fruitlessCampaigns-1)
 	}
-	r.backoffUntil = s.Loop.Now.Mono.Add(keeper.Backoff(attempts, s.Loop.Random.Float64()) + r.electionExtension())
+	// A pre-vote that is sent again throws no votes away, so the time for a storm comes only with HoldBack, once the replica stands.
+	r.backoffUntil = s.Loop.Now.Mono.Add(keeper.Backoff(attempts, s.Loop.Random.Float64()) + r.tripExtension())
 	r.campaigns++
 	r.gap.watchGap()
 	r.gap.Campaigns++
@@ -87,11 +88,15 @@ func (r *Election) noteRival(m *consensus.Message) {
 
 // electionExtension is added to the time that an election is given.
 func (r *Election) electionExtension() time.Duration {
-	extension := max(r.set.Peers.Self.Lag.TimeoutExtension(), keeper.DistanceTime(r.farthestTrip(), r.usualSync()))
 	if holder := r.set.Peers.Node(r.takeover.Subject().Node); keeper.Suspected(holder.Quiet) {
-		return max(extension, keeper.StormTime(r.State.Desc, holder.Work))
+		return max(r.tripExtension(), keeper.StormTime(r.State.Desc, holder.Work))
 	}
-	return extension
+	return r.tripExtension()
+}
+
+// tripExtension is the part of that which the measured round trips and syncs call for.
+func (r *Election) tripExtension() time.Duration {
+	return max(r.set.Peers.Self.Lag.TimeoutExtension(), keeper.DistanceTime(r.farthestTrip(), r.usualSync()))
 }
 
 // farthestTrip returns the longest round trip to a voter that is heard. It leaves out queues, which have their own allowance.
