@@ -3297,9 +3297,12 @@ type TrialBalanceResponse struct {
 	Totals   map[string]string `protobuf:"bytes,1,rep,name=totals,proto3" json:"totals,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Accounts int64             `protobuf:"varint,2,opt,name=accounts,proto3" json:"accounts,omitempty"`
 	// The cut. A feed that resumes from its cursor has every entry that committed later.
-	Mark          *LedgerMark `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mark *LedgerMark `protobuf:"bytes,3,opt,name=mark,proto3" json:"mark,omitempty"`
+	// How many accounts have entries from before the upgrade to release 0.5 that are dated after the day. Those
+	// legs were each dated by themselves, so unless this is 0 the totals may have only a part of a transfer.
+	UndatedAccounts int64 `protobuf:"varint,4,opt,name=undated_accounts,json=undatedAccounts,proto3" json:"undated_accounts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *TrialBalanceResponse) Reset() {
@@ -3351,6 +3354,13 @@ func (x *TrialBalanceResponse) GetMark() *LedgerMark {
 		return x.Mark
 	}
 	return nil
+}
+
+func (x *TrialBalanceResponse) GetUndatedAccounts() int64 {
+	if x != nil {
+		return x.UndatedAccounts
+	}
+	return 0
 }
 
 type LedgerFeedRequest struct {
@@ -4809,11 +4819,12 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\fVoidResponse\"=\n" +
 	"\x13TrialBalanceRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x0e\n" +
-	"\x02at\x18\x14 \x01(\tR\x02at\"\xe7\x01\n" +
+	"\x02at\x18\x14 \x01(\tR\x02at\"\x92\x02\n" +
 	"\x14TrialBalanceResponse\x12H\n" +
 	"\x06totals\x18\x01 \x03(\v20.leasekeeper.v1.TrialBalanceResponse.TotalsEntryR\x06totals\x12\x1a\n" +
 	"\baccounts\x18\x02 \x01(\x03R\baccounts\x12.\n" +
-	"\x04mark\x18\x03 \x01(\v2\x1a.leasekeeper.v1.LedgerMarkR\x04mark\x1a9\n" +
+	"\x04mark\x18\x03 \x01(\v2\x1a.leasekeeper.v1.LedgerMarkR\x04mark\x12)\n" +
+	"\x10undated_accounts\x18\x04 \x01(\x03R\x0fundatedAccounts\x1a9\n" +
 	"\vTotalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xaf\x01\n" +

@@ -48,6 +48,19 @@ That number is above every time on purpose. A leg of 0.4 that voted before the u
 Their batches would count on whichever day the account last had, closed or not. The store could date a plain post for them, but not the legs of a transfer alike, and their `Reconcile` would still refuse the entry.
 So a holder refuses the add by which a batch makes an entry or places a hold, once the upgrade is final, or as soon as its range has the books' terms. A rebuilt program that has not heard of the upgrade yet, or whose wrapper hides that, takes the refusal as the news and sends the call again as a typed one.
 
+## Transfers of 0.4
+
+Their legs have only the dates of their own commits, so one that was made at midnight can be in a day's total in part. A leg has its transfer's name, but not the other accounts.
+
+| Option | Verdict |
+|---|---|
+| The trial balance pairs the legs near midnight by name | It would no longer be the sum of the accounts' balances at that date, and a prefix has only some of the legs. Nothing bounds how far apart two clocks were, so it would read all later entries |
+| A pass over all history gives each leg an effective date | It rewrites entries that fingerprints cover, and that may be archived or in a bucket |
+| `close-period` refuses a day that does not add up | Plain posts also leave a total, and the operator could never close that day |
+| **The trial balance counts the accounts that have such entries after its day, and warns** | It needs no further read. With none, every old transfer is whole |
+
+The warning comes for any day before the upgrade, whether or not a transfer was split, since only the pairing could tell.
+
 ## Floors, freezes and strict books
 
 A certificate for the ledger alone could post 1,000,000.00 from nowhere, or hold 999,999.99 in an empty account by leaving its floor out.

@@ -13,6 +13,7 @@ Nothing about the product changed for those rows. Their tests used to log the be
 | `damaged-first-release-loses-more` | [The exact list would hold a node up for an hour](bugs/old-entry-loses-its-group.md). An index could lift that, but only for a crashed and damaged directory of 0.1, and the keys never read wrongly |
 | `restore-renumbers-open-legs` | [Numbers have no gaps, and the post that took the number is after the moment](bugs/receipts-after-a-restored-moment.md) |
 | `clocks-err-unwatched` | [The marks are those of right clocks](bugs/a-cut-before-a-leap-was-late.md). Nodes could log their own leaps, but not those of a time when they were down |
+| `old-transfers-span-midnight` | [A leg of 0.4 names no other, and its statement may not change](books-that-close.md#transfers-of-04) |
 | `unrecorded-expiry` | [A read that stores nothing leaves no trace](bugs/an-expired-hold-opens-again.md) |
 | `writer-moves-commit-times` | [An honest timestamp can lead by as much](bugs/a-reader-moved-commit-times.md). Seals would tell them apart, but callers of gRPC and of 0.4 send none |
 | `lone-delete-stops-partway` | [Callers that want steps send the same bytes](bugs/lone-range-delete-half-done.md), as the API's reference told them to |

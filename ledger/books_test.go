@@ -15,6 +15,7 @@ import (
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/client"
 	"tallybrook.example/leasekeeper/internal/rules/account"
+	"tallybrook.example/leasekeeper/internal/testkit/known"
 )
 
 // newBooks returns a range in which shop and payee are open, at 23:00 UTC on today.
@@ -127,6 +128,33 @@ func TestAClosedDayRefusesNewEntriesAndStillAnswersRepeats(t *testing.T) {
 		if sums, err := l.TrialBalanceAt(ctx, "", today-1); err != nil || fmt.Sprint(sums.Totals) != "map[EUR:100]" || sums.Accounts != 2 {
 			t.Errorf("the trial balance is %+v, %v", sums, err)
 		}
+	}
+}
+
+func TestATrialBalanceSaysWhenItMayHaveOnlyAPartOfAnOldTransfer(t *testing.T) {
+	w, payee, first := newBooks(t, typed)
+	ctx, midnight := t.Context(), time.Date(2027, 1, 11, 0, 0, 0, 0, time.UTC)
+	// The one clock goes back, so a statement stands in for a holder that has reached midnight before the payer's.
+	old := NewDeterministic(w.kv, func() time.Time { return w.now })
+	w.now = midnight
+	check(t, errorOf(old.Period(ctx, payee, first, first)))
+	w.now = midnight.Add(-time.Millisecond)
+	check(t, errorOf(old.Transfer(ctx, paying("old", payee, 30, 0))))
+	w.now = midnight.Add(24 * time.Hour)
+	for _, state := range []string{"before", "after"} {
+		split, err := w.books.TrialBalanceAt(ctx, "", first)
+		if check(t, err); split.Totals["EUR"].Sign() != 0 {
+			err = fmt.Errorf("the total is %v", split.Totals)
+		}
+		if known.Limit(t, "old-transfers-span-midnight", err); split.UndatedAccounts != 1 {
+			t.Errorf("%s a dated transfer, the first day has %+v", state, split)
+		}
+		for day := first + 1; day <= first+2; day++ {
+			if sums, err := w.books.TrialBalanceAt(ctx, "", day); err != nil || sums.Totals["EUR"].Sign() != 0 || sums.UndatedAccounts != 0 {
+				t.Errorf("%s a dated transfer, %v has %+v, %v", state, day, sums, err)
+			}
+		}
+		check(t, errorOf(w.books.Transfer(ctx, paying(state, payee, 5, 0))))
 	}
 }
 

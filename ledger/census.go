@@ -6,6 +6,7 @@ import (
 	"math/big"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tallybrook.example/leasekeeper/client"
 )
@@ -21,6 +22,8 @@ const (
 type headCensus struct {
 	mu    sync.Mutex
 	count int64
+	// undated is TrialBalance.UndatedAccounts.
+	undated atomic.Int64
 	// byRegion is in the order of the merchants' numbers, once every head has been read.
 	byRegion map[string][]countedHead
 	// currencies gives each one's position in totals.
@@ -92,10 +95,11 @@ func (r headReader) addUpAtHolder(ctx context.Context, rest client.Span) (resume
 		if len(sum.Currency) == 0 && !(Merchant{Region: region}).showsUnder(r.prefix) {
 			continue
 		}
-		total, err := r.totalOf(ctx, sum, r.day)
+		total, undated, err := r.totalOf(ctx, sum, r.day)
 		if err != nil {
 			return "", err
 		}
+		r.census.undated.Add(undated)
 		r.census.add(region, string(sum.Currency), total, sum.Numbers, sum.Seqs)
 	}
 	return resume, err

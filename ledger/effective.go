@@ -26,7 +26,7 @@ func (l *Ledger) BalanceAt(ctx context.Context, m Merchant, day Date) (int64, er
 	if err != nil || len(sums) == 0 {
 		return 0, err
 	}
-	balance, err := l.totalOf(ctx, sums[0], day)
+	balance, _, err := l.totalOf(ctx, sums[0], day)
 	if err != nil {
 		return 0, err
 	} else if !balance.IsInt64() {
@@ -44,46 +44,49 @@ func (l *Ledger) addUpOneRange(ctx context.Context, span client.Span, day Date) 
 	return result.Ops[0].Sums, string(result.Ops[0].Resume), nil
 }
 
-// totalOf completes a holder's sum with the entries whose dates only their statements can tell.
-func (l *Ledger) totalOf(ctx context.Context, sum *api.AccountSum, day Date) (*big.Int, error) {
+// totalOf completes a holder's sum with the entries whose dates only their statements can tell. It also
+// returns how many accounts have such entries after the day.
+func (l *Ledger) totalOf(ctx context.Context, sum *api.AccountSum, day Date) (_ *big.Int, undatedAccounts int64, _ error) {
 	total, ok := new(big.Int).SetString(sum.Total, 10)
 	if !ok || len(sum.Numbers) == 0 || len(sum.Numbers) != len(sum.Seqs) {
-		return nil, errUnreadable
+		return nil, 0, errUnreadable
 	}
 	switch last := (Merchant{string(sum.Region), sum.Numbers[len(sum.Numbers)-1]}); {
 	case sum.Damage != "":
-		return nil, last.damaged("%s", sum.Damage)
+		return nil, 0, last.damaged("%s", sum.Damage)
 	case len(sum.Currency) > 0 && !currencyForm.Match(sum.Currency):
-		return nil, last.damaged("%.20q is not a currency", sum.Currency)
+		return nil, 0, last.damaged("%.20q is not a currency", sum.Currency)
 	}
-	balances, reads := make([]int64, len(sum.Undated)), l.together()
+	counted, reads := make([]Entry, len(sum.Undated)), l.together()
 	if !l.serial {
 		reads.SetLimit(undatedReads)
 	}
 	for i, undated := range sum.Undated {
 		reads.Go(func() (err error) {
-			balances[i], err = l.undatedBalance(ctx, Merchant{string(sum.Region), undated.Number}, undated.Last, day)
+			counted[i], err = l.lastUndated(ctx, Merchant{string(sum.Region), undated.Number}, undated.Last, day)
 			return err
 		})
 	}
 	err := reads.Wait()
-	for _, balance := range balances {
-		total.Add(total, big.NewInt(balance))
+	for i, last := range counted {
+		if total.Add(total, big.NewInt(last.Balance)); last.Seq < sum.Undated[i].Last {
+			undatedAccounts++
+		}
 	}
-	return total, err
+	return total, undatedAccounts, err
 }
 
 // undatedReads is how many accounts of one range have their statements searched at once.
 const undatedReads = 8
 
-// undatedBalance returns the sum of those of m's entries up to last that had committed by the end of a day.
-func (l *Ledger) undatedBalance(ctx context.Context, m Merchant, last int64, day Date) (int64, error) {
+// lastUndated returns the latest of m's entries up to last that had committed by the end of a day, or the zero Entry.
+func (l *Ledger) lastUndated(ctx context.Context, m Merchant, last int64, day Date) (Entry, error) {
 	period, err := l.Period(ctx, m, 0, max(day, 0))
 	if last = min(last, period.Last); err != nil || last == 0 {
-		return 0, err
+		return Entry{}, err
 	}
 	e, err := l.entry(ctx, m, last)
-	return e.Balance, err
+	return e.Entry, err
 }
 
 // daySums adds up an account's entries by their effective dates.

@@ -17,6 +17,9 @@ type TrialBalance struct {
 	Totals map[string]*big.Int
 	// Accounts may include some that were opened after the cut, which add nothing.
 	Accounts int64
+	// UndatedAccounts have entries from before the upgrade to release 0.5 that are dated after the day of TrialBalanceAt.
+	// Those legs were each dated by themselves, so unless this is 0 the totals may have only a part of a transfer.
+	UndatedAccounts int64
 	// Mark is the cut. A feed that resumes from its cursor has every entry that committed later.
 	Mark *client.Mark
 }
@@ -32,7 +35,7 @@ func (l *Ledger) TrialBalance(ctx context.Context, prefix string) (TrialBalance,
 }
 
 // TrialBalanceAt is TrialBalance for the entries that are effective by the end of a day, as in BalanceAt. All the
-// legs of a transfer have one effective date, so the same totals are zero. Those of a closed day never change.
+// legs of a transfer have one effective date, so the same totals are zero, unless there are UndatedAccounts. Those of a closed day never change.
 func (l *Ledger) TrialBalanceAt(ctx context.Context, prefix string, day Date) (TrialBalance, error) {
 	if err := l.needDates(ctx); err != nil {
 		return TrialBalance{}, err
@@ -66,7 +69,7 @@ func (l *Ledger) addUpAtACut(ctx context.Context, prefix string, day Date) (Tria
 	if err != nil {
 		return TrialBalance{}, err
 	}
-	result := TrialBalance{Totals: map[string]*big.Int{}, Accounts: heads.count, Mark: cut}
+	result := TrialBalance{Totals: map[string]*big.Int{}, Accounts: heads.count, UndatedAccounts: heads.undated.Load(), Mark: cut}
 	for currency, i := range heads.currencies {
 		result.Totals[currency] = heads.totals[i]
 	}

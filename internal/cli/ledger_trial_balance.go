@@ -56,9 +56,13 @@ func printTrialBalance(cmd *cobra.Command, resp *api.TrialBalanceResponse) error
 		Accounts int64             `json:"accounts,string"`
 		Time     string            `json:"time"`
 		Cursor   string            `json:"cursor"`
-	}{map[string]string{}, resp.Accounts, markTime(resp.Mark.GetUnixMilli()), resp.Mark.GetCursor()}
+		Undated  int64             `json:"undated_accounts,string,omitempty"`
+	}{map[string]string{}, resp.Accounts, markTime(resp.Mark.GetUnixMilli()), resp.Mark.GetCursor(), resp.UndatedAccounts}
 	for currency, total := range resp.Totals {
 		result.Totals[cmp.Or(currency, "none")] = total
+	}
+	if result.Undated > 0 {
+		cmd.PrintErrf("warning: a transfer at that midnight may be counted in part, since release 0.4 dated each leg by itself, and later made entries in %s\n", count(result.Undated, "account"))
 	}
 	return printResult(cmd, result, func(w io.Writer) {
 		fmt.Fprintln(w, "CURRENCY\tTOTAL")

@@ -69,7 +69,7 @@ func (s *Service) TornTransfers(ctx context.Context, _ *api.TornTransfersRequest
 func (s *Service) TrialBalance(ctx context.Context, req *api.TrialBalanceRequest) (*api.TrialBalanceResponse, error) {
 	return survey(ctx, s, func() (*api.TrialBalanceResponse, error) {
 		found, err := s.trialBalance(ctx, req)
-		resp := &api.TrialBalanceResponse{Totals: map[string]string{}, Accounts: found.Accounts, Mark: mark(found.Mark)}
+		resp := &api.TrialBalanceResponse{Totals: map[string]string{}, Accounts: found.Accounts, UndatedAccounts: found.UndatedAccounts, Mark: mark(found.Mark)}
 		for currency, total := range found.Totals {
 			resp.Totals[currency] = total.String()
 		}
