@@ -81,6 +81,8 @@ type DescribeResponse struct {
 	Members map[uint32]string `protobuf:"bytes,6,rep,name=members,proto3" json:"members,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The cluster of which restored_from was a backup. A restore records it only since release 0.4.
 	RestoredFromCluster string `protobuf:"bytes,7,opt,name=restored_from_cluster,json=restoredFromCluster,proto3" json:"restored_from_cluster,omitempty"`
+	// The cluster can no longer go back to release 0.4, and so may have keys that only later releases understand.
+	Final bool `protobuf:"varint,8,opt,name=final,proto3" json:"final,omitempty"`
 	// The keys of the certificates that have been revoked.
 	Revoked       []*RevokedKey `protobuf:"bytes,95,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -164,6 +166,13 @@ func (x *DescribeResponse) GetRestoredFromCluster() string {
 		return x.RestoredFromCluster
 	}
 	return ""
+}
+
+func (x *DescribeResponse) GetFinal() bool {
+	if x != nil {
+		return x.Final
+	}
+	return false
 }
 
 func (x *DescribeResponse) GetRevoked() []*RevokedKey {
@@ -1565,7 +1574,7 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"\x1bleasekeeper/v1/backup.proto\x12\x0eleasekeeper.v1\x1a\x1aleasekeeper/v1/admin.proto\x1a\x1aleasekeeper/v1/batch.proto\x1a\x17leasekeeper/v1/kv.proto\x1a\x1dleasekeeper/v1/security.proto\"4\n" +
 	"\x0fDescribeRequest\x12!\n" +
-	"\fallow_cached\x18\x01 \x01(\bR\vallowCached\"\xb6\x03\n" +
+	"\fallow_cached\x18\x01 \x01(\bR\vallowCached\"\xcc\x03\n" +
 	"\x10DescribeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x129\n" +
@@ -1574,7 +1583,8 @@ const file_leasekeeper_v1_backup_proto_rawDesc = "" +
 	"\trestoring\x18\x04 \x01(\bR\trestoring\x12\x16\n" +
 	"\x06cached\x18\x05 \x01(\bR\x06cached\x12G\n" +
 	"\amembers\x18\x06 \x03(\v2-.leasekeeper.v1.DescribeResponse.MembersEntryR\amembers\x122\n" +
-	"\x15restored_from_cluster\x18\a \x01(\tR\x13restoredFromCluster\x124\n" +
+	"\x15restored_from_cluster\x18\a \x01(\tR\x13restoredFromCluster\x12\x14\n" +
+	"\x05final\x18\b \x01(\bR\x05final\x124\n" +
 	"\arevoked\x18_ \x03(\v2\x1a.leasekeeper.v1.RevokedKeyR\arevoked\x1a:\n" +
 	"\fMembersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +

@@ -31,7 +31,8 @@ const (
 	finishedFormat = "finished-%06d"
 	// restartFormat names a shard and a segment before which its log has a gap. It is written before that segment.
 	restartFormat = "restart-%d-%d"
-	// revokedFormat holds the revoked certificates, and is written whenever they change.
+	// revokedFormat holds the revoked certificates, and is written whenever they change. It is also written once the cluster's
+	// upgrade becomes final, since it is the one document that release 0.4 reads whichever base it restores from.
 	revokedFormat = "revoked-%06d"
 )
 
@@ -43,6 +44,8 @@ type identity struct {
 	ID      string `json:"id"`
 	Cluster string `json:"cluster"`
 	Shards  int    `json:"shards"`
+	// Final is as in a Manifest, when the backup began.
+	Final bool `json:"final,omitempty"`
 }
 
 // base describes a finished base.

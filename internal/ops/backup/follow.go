@@ -67,7 +67,7 @@ func Follow(ctx context.Context, location string, opts FollowOptions) (Stopped, 
 		return Stopped{}, errRestoring
 	}
 	f.cluster.learnAddrs(about.Members)
-	if f.Continuous, err = openOrCreate(ctx, store, identity{rand.Text(), about.ClusterId, opts.Shard.count()}); err != nil {
+	if f.Continuous, err = openOrCreate(ctx, store, identity{rand.Text(), about.ClusterId, opts.Shard.count(), about.Final}); err != nil {
 		return Stopped{}, err
 	}
 	opts.Logger.Info("following", "cluster", f.Cluster, "backup", store.Path(""), "shard", opts.Shard)
@@ -102,7 +102,7 @@ func Follow(ctx context.Context, location string, opts FollowOptions) (Stopped, 
 func openOrCreate(ctx context.Context, store objects.Store, wanted identity) (*Continuous, error) {
 	notNew := checkEmpty(ctx, store)
 	if notNew == nil {
-		if err := putDocument(ctx, store, identityName, wanted); err != nil && !errors.Is(err, fs.ErrExist) {
+		if err := putDocumentOf(ctx, store, identityName, wanted, wanted.Final); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, err
 		}
 	}

@@ -21,6 +21,8 @@ type revokedSaver struct {
 	// listed is the backup's last list, which was last read from there at readAt.
 	listed []Revoked
 	readAt time.Time
+	// final means that the backup says that the cluster's upgrade is.
+	final bool
 }
 
 func (r *revokedSaver) save(ctx context.Context) error { return r.update(ctx, inventoryEvery) }
@@ -37,22 +39,22 @@ func (r *revokedSaver) update(ctx context.Context, trustFor time.Duration) error
 	defer r.mu.Unlock()
 	defer func() { r.revoked.Store(int64(len(r.listed))) }()
 	if time.Since(r.readAt) >= trustFor {
-		stored, err := r.lastRevoked(ctx)
+		stored, final, err := r.lastRevoked(ctx)
 		if err != nil {
 			return err
 		}
-		r.listed, r.readAt = stored, time.Now()
+		r.listed, r.readAt, r.final = stored, time.Now(), final || r.Final
 	}
 	revoked := joinRevoked(r.listed, revokedFromProto(about.Revoked))
-	if len(revoked) == len(r.listed) {
+	if len(revoked) == len(r.listed) && (r.final || !about.Final) {
 		return nil
 	}
 	events, err := r.readCatalog(ctx)
 	if err == nil {
-		err = putDocument(ctx, r.events(), fmt.Sprintf(revokedFormat, lastOf(events.revoked)+1), revoked)
+		err = putDocumentOf(ctx, r.events(), fmt.Sprintf(revokedFormat, lastOf(events.revoked)+1), revoked, about.Final)
 	}
 	if err == nil {
-		r.listed = revoked
+		r.listed, r.final = revoked, about.Final
 	}
 	return err
 }
@@ -66,16 +68,16 @@ func (r *revokedSaver) saveLast(ctx context.Context) error {
 }
 
 // lastRevoked returns the backup's last list, or none if that is damaged.
-func (c *Continuous) lastRevoked(ctx context.Context) ([]Revoked, error) {
+func (c *Continuous) lastRevoked(ctx context.Context) (_ []Revoked, final bool, _ error) {
 	events, err := c.readCatalog(ctx)
 	if err != nil || len(events.revoked) == 0 {
-		return nil, err
+		return nil, false, err
 	}
-	listed, err := getDocument[[]Revoked](ctx, c.events(), fmt.Sprintf(revokedFormat, lastOf(events.revoked)))
+	listed, final, err := getDocumentOf[[]Revoked](ctx, c.events(), fmt.Sprintf(revokedFormat, lastOf(events.revoked)))
 	if isLoss(err) {
-		return nil, nil
+		return nil, false, nil
 	}
-	return listed, err
+	return listed, final, err
 }
 
 // joinRevoked returns the certificates that are in either list.

@@ -24,6 +24,7 @@ import (
 	"tallybrook.example/leasekeeper/internal/base/clock"
 	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
+	"tallybrook.example/leasekeeper/internal/base/version"
 	"tallybrook.example/leasekeeper/internal/cluster/bootstrap"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 	"tallybrook.example/leasekeeper/internal/rules/cut"
@@ -71,6 +72,17 @@ type Manifest struct {
 	Missing []Gap   `json:"missing,omitempty"`
 	// Revoked has the certificates that were revoked by the backup's instant.
 	Revoked []Revoked `json:"revoked,omitempty"`
+	// Final means that the cluster could no longer go back to release 0.4.
+	Final bool `json:"final,omitempty"`
+}
+
+// checkNodes returns an error unless the cluster that is to take the backup's keys understands them.
+func (m *Manifest) checkNodes(about *api.DescribeResponse) error {
+	if m.Final && !about.GetFinal() {
+		return fmt.Errorf("the backup has keys of release %s, and cluster %s has nodes of 0.4 or can still go back to it: "+
+			"start every node with the new program on an empty directory, or finalize the upgrade of a cluster that is in use", version.Release, about.GetClusterId())
+	}
+	return nil
 }
 
 // Revoked is an api.RevokedKey.
@@ -189,7 +201,7 @@ func (m *Manifest) save(ctx context.Context, store objects.Store) error {
 	}
 	// An interruption would leave it unknown whether the backup was made.
 	ctx = context.WithoutCancel(ctx)
-	err := putDocument(ctx, store, manifestName, m)
+	err := putDocumentOf(ctx, store, manifestName, m, m.Final)
 	if err == nil {
 		// The location may have been emptied or unmounted since the first file was written.
 		err = m.checkFilesExist(ctx, store)
@@ -208,17 +220,17 @@ func loadManifest(ctx context.Context, store objects.Store) (*Manifest, error) {
 		return nil, err
 	}
 	m := new(Manifest)
-	version, err := decodeDocument(content, "its manifest", m)
+	written, err := decodeDocument(content, "its manifest", m)
 	if err != nil {
 		return nil, err
 	}
-	if version == 1 {
+	if written == 1 {
 		for i := range m.Pieces {
 			m.Pieces[i].Size = m.Pieces[i].Bytes
 		}
 		m.IDsBefore = m.finishedBy(ctx, store).Add(batch.IDLifetime).UnixNano()
 	}
-	if (version == 1) != m.Instant.IsZero() {
+	if (written == 1) != m.Instant.IsZero() {
 		return nil, errors.New("its manifest is damaged")
 	}
 	return m, m.checkCoverage()

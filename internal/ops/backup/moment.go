@@ -195,10 +195,11 @@ func (s *survey) openBase(ctx context.Context, b base, shard Shard) (*Verified, 
 	}
 	// A follower that started again through a node that was cut off may have saved a shorter list last.
 	for _, number := range s.catalog.revoked {
-		listed, err := getDocument[[]Revoked](ctx, s.events(), fmt.Sprintf(revokedFormat, number))
+		listed, final, err := getDocumentOf[[]Revoked](ctx, s.events(), fmt.Sprintf(revokedFormat, number))
 		if err != nil && !isLoss(err) {
 			return nil, err
 		}
+		v.Final = v.Final || final
 		v.Revoked, v.LostRevocations = joinRevoked(v.Revoked, listed), err != nil && number == lastOf(s.catalog.revoked)
 	}
 	for _, h := range s.headers {

@@ -71,7 +71,10 @@ type refiller struct {
 // newRefiller's caller closes the connections.
 func (v *Verified) newRefiller(ctx context.Context, opts Options, meter meter) (refiller, error) {
 	r := refiller{newCluster(opts), v, meter, unfinished.Committed(append(slices.Concat(v.parts...), v.votes...))}
-	_, err := r.describe(ctx, anyDescription())
+	about, err := r.describe(ctx, anyDescription())
+	if err == nil {
+		err = v.checkNodes(about)
+	}
 	if err != nil {
 		r.conns.Close()
 	}

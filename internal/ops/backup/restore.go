@@ -55,6 +55,9 @@ func (v *Verified) Restore(ctx context.Context, opts Options, progress *Progress
 	default:
 		return Outcome{}, fmt.Errorf("cluster %s exists already, and was not changed. A restore makes a new cluster: start nodes on empty directories, and do not run init", r.id)
 	}
+	if err := v.checkNodes(about); err != nil {
+		return Outcome{}, err
+	}
 	outcome := Outcome{Cluster: r.id, Repeated: !about.Restoring}
 	if outcome.Repeated {
 		outcome.Revoked, err = r.revokeRest(ctx, v.Revoked, about.Revoked)

@@ -97,6 +97,8 @@ func (s *Service) Describe(ctx context.Context, req *api.DescribeRequest) (*api.
 		ClusterId: s.node.Cluster, Placement: bootstrap.Layout{Policies: rules.Table.Policies(), Nearness: rules.Nearness}.Proto(),
 		RestoredFrom: rules.Restore.Backup, Restoring: rules.Restore.Unfinished, Cached: err != nil || !fresh, Members: s.members(),
 		RestoredFromCluster: rules.Restore.Cluster, Revoked: revoked,
+		// Every node's floor has risen before any uses a new format, so no other node can be ahead of this answer.
+		Final: s.node.Version.Stage().Floor >= version.V5,
 	}, nil
 }
 

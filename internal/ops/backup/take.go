@@ -101,6 +101,7 @@ func (c *coordinator) addSettings(ctx context.Context, m *Manifest) error {
 	}
 	layout := bootstrap.LayoutFromProto(about.Placement)
 	m.Policies, m.Nearness, m.PlacementCached, m.Revoked = layout.Policies, layout.Nearness, about.Cached, revokedFromProto(about.Revoked)
+	m.Final = about.Final
 	// A restore of one region's keys must not need the nodes of another.
 	wanted := keysUnder(c.opts.Prefixes)
 	m.Prefixes, m.Policies = c.opts.Prefixes, slices.DeleteFunc(m.Policies, func(p placement.Policy) bool { return wanted.Within(keys.Prefix(p.Prefix)) == nil })
