@@ -4052,7 +4052,9 @@ type TornTransfer struct {
 	// What all of those add up to.
 	Sum int64 `protobuf:"varint,4,opt,name=sum,proto3" json:"sum,omitempty"`
 	// No leg is lost, but a reference, or the place among the reversals of the original.
-	Unlinked      bool `protobuf:"varint,30,opt,name=unlinked,proto3" json:"unlinked,omitempty"`
+	Unlinked bool `protobuf:"varint,30,opt,name=unlinked,proto3" json:"unlinked,omitempty"`
+	// Nothing is lost now, but another transfer has one of its references, or it is a reversal that exceeds what was left of its original.
+	Contested     bool `protobuf:"varint,31,opt,name=contested,proto3" json:"contested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4118,6 +4120,13 @@ func (x *TornTransfer) GetSum() int64 {
 func (x *TornTransfer) GetUnlinked() bool {
 	if x != nil {
 		return x.Unlinked
+	}
+	return false
+}
+
+func (x *TornTransfer) GetContested() bool {
+	if x != nil {
+		return x.Contested
 	}
 	return false
 }
@@ -4878,13 +4887,14 @@ const file_leasekeeper_v1_ledger_proto_rawDesc = "" +
 	"\x14TornTransfersRequest\"i\n" +
 	"\x15TornTransfersResponse\x12:\n" +
 	"\ttransfers\x18\x01 \x03(\v2\x1c.leasekeeper.v1.TornTransferR\ttransfers\x12\x14\n" +
-	"\x05count\x18\x02 \x01(\x03R\x05count\"\x9e\x01\n" +
+	"\x05count\x18\x02 \x01(\x03R\x05count\"\xbc\x01\n" +
 	"\fTornTransfer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1a\n" +
 	"\btransfer\x18\x02 \x01(\tR\btransfer\x124\n" +
 	"\bmerchant\x18\x03 \x01(\v2\x18.leasekeeper.v1.MerchantR\bmerchant\x12\x10\n" +
 	"\x03sum\x18\x04 \x01(\x03R\x03sum\x12\x1a\n" +
-	"\bunlinked\x18\x1e \x01(\bR\bunlinked\"p\n" +
+	"\bunlinked\x18\x1e \x01(\bR\bunlinked\x12\x1c\n" +
+	"\tcontested\x18\x1f \x01(\bR\tcontested\"p\n" +
 	"\x05Books\x12\x12\n" +
 	"\x04zone\x18\x01 \x01(\tR\x04zone\x12%\n" +
 	"\x0eclosed_through\x18\x02 \x01(\tR\rclosedThrough\x12\x14\n" +

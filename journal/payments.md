@@ -85,5 +85,7 @@ One run of `verify` with seven rounds and three restores checked 213 partial cap
 
 The first run through a recovery found two transfers with one reference. The recovery had lost the first one's claim, and a node went on with the second 1.6 s later, though its caller had left.
 That is the loss of an acknowledged write, which a recovery allows, so the check now spares rebuilt keys. To prevent it, a rebuilt range would have to refuse claims until every account had been read.
+`reconcile --all` then passed, because the reference's key was there and the reversal was listed. It now names a transfer whose reference leads to another, and a reversal that exceeds what the earlier ones left. That costs a read of the original for each reversal but the first.
+No repeat can mend either, so a post of 0 under the ID that settles a lost leg ends the report. Captures in excess are not named, since an ended hold keeps no amount.
 
 One of 2,000 later seeds, 7310790, failed with a refund whose outcome was unknown. [That was the driver's fault](bugs/driver-missed-an-epoch.md).

@@ -138,17 +138,34 @@ func (s *settlement) mendClaims(ctx context.Context) error {
 	return fmt.Errorf("%w: the original kept being reversed during one call", client.ErrOverloaded)
 }
 
-// hasClaims reports whether a repeat of o, which has the given name and has happened, would find no claim to mend.
-func (l *Ledger) hasClaims(ctx context.Context, o paymentOrder, name string) (bool, error) {
+// claimsState is what has become of the claims of a transfer that has happened.
+type claimsState struct {
+	// lost means that a repeat would mend one. contested means that one was lost, and another transfer took its place meanwhile.
+	lost, contested bool
+}
+
+// checkClaims reads those of o, which has the given name.
+func (l *Ledger) checkClaims(ctx context.Context, o paymentOrder, name string) (state claimsState, _ error) {
 	for _, ref := range o.Refs {
-		if kv, err := l.optional(ctx, account.RefKey(ref)); err != nil || kv == nil {
-			return false, err
+		kv, err := l.optional(ctx, account.RefKey(ref))
+		if err != nil {
+			return state, err
+		} else if kv == nil {
+			state.lost = true
+		} else if link, _ := linkIn(kv); link.GetName() != name {
+			state.contested = true
 		}
 	}
 	if o.reverses == nil {
-		return true, nil
+		return state, nil
 	}
 	kv, err := l.optional(ctx, merchantOfGroup(o.reverses.Account).reversalsKey(o.reverses.Name))
 	list := new(api.Reversals)
-	return list.UnmarshalVT(kv.GetValue()) == nil && lists(list, name), err
+	if err != nil || list.UnmarshalVT(kv.GetValue()) != nil || !lists(list, name) {
+		state.lost = true
+		return state, err
+	}
+	exceeds, err := l.exceedsOriginal(ctx, o.reverses, list, name)
+	state.contested = state.contested || exceeds
+	return state, err
 }

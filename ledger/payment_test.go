@@ -276,6 +276,30 @@ func TestARepeatMendsWhateverPartOfAReversalIsLost(t *testing.T) {
 	}
 }
 
+func TestAReversalThatNoLongerFitsItsOriginalIsNamedUntilItIsSettled(t *testing.T) {
+	for meanwhile, exceeds := range map[int64]bool{70: false, 71: true} {
+		eachWay(t, func(t *testing.T, w *twin) {
+			ctx := t.Context()
+			check(t, errorOf(w.books.Transfer(ctx, payment("a", 400))))
+			lose := w.savepoint(t, buyer.keys().of(account.ReversalsPart))
+			check(t, errorOf(w.books.Reverse(ctx, buyer, "a", refund("lost", 300))))
+			lose()
+			check(t, errorOf(w.books.Reverse(ctx, buyer, "a", refund("meanwhile", meanwhile))))
+			check(t, errorOf(w.books.Reverse(ctx, buyer, "a", refund("lost", 300))))
+			torn, err := w.books.TornTransfers(ctx)
+			if err != nil || (len(torn) > 0) != exceeds || exceeds && (len(torn) != 1 || torn[0].ID != "lost" || !torn[0].Contested) {
+				t.Fatalf("after a refund of %d, these are named: %+v, %v", meanwhile, torn, err)
+			}
+			for _, named := range torn {
+				check(t, errorOf(w.books.Post(ctx, shop, Posting{ID: SettlingID + named.Name})))
+			}
+			if torn, err := w.books.TornTransfers(ctx); err != nil || len(torn) > 0 {
+				t.Errorf("once settled, these are named: %+v, %v", torn, err)
+			}
+		})
+	}
+}
+
 func TestATransferFromBeforeTheUpgradeIsRepeatedAndMendedAsItWas(t *testing.T) {
 	eachWay(t, func(t *testing.T, w *twin) {
 		ctx, old, lose := t.Context(), New(w.kv), w.savepoint(t, shop.String())

@@ -71,7 +71,28 @@ func soundReversals(list *api.Reversals, legs int) bool {
 
 // lists reports whether list has the reversal with the given name.
 func lists(list *api.Reversals, name string) bool {
-	return slices.ContainsFunc(list.Reversals, func(r *api.RecordedReversal) bool { return r.GetLink().GetName() == name })
+	return placeIn(list, name) >= 0
+}
+
+func placeIn(list *api.Reversals, name string) int {
+	return slices.IndexFunc(list.Reversals, func(r *api.RecordedReversal) bool { return r.GetLink().GetName() == name })
+}
+
+// exceedsOriginal reports whether the listed reversal with the given name took back more than those before it had left.
+func (l *Ledger) exceedsOriginal(ctx context.Context, of *api.TransferLink, list *api.Reversals, name string) (bool, error) {
+	place := placeIn(list, name)
+	if place == 0 {
+		return false, nil // It was checked against the whole original.
+	}
+	e, record, err := l.recordOfLeg(ctx, merchantOfGroup(of.Account), &api.FindCall{Id: of.Id, Name: of.Name})
+	if _, damaged := errors.AsType[*DamageError](err); damaged {
+		return false, nil // The original has lost its record, and can be compared once it has been repeated.
+	}
+	original, whole := orderIn(e.ID, record)
+	if err != nil || !whole || !soundReversals(list, len(original.Legs)) {
+		return false, err
+	}
+	return original.checkLeft(&api.Reversals{Reversals: list.Reversals[:place]}, list.Reversals[place].Amounts) != nil, nil
 }
 
 // reversalClaim returns o's claim to a place among its original's reversals.

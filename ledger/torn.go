@@ -24,6 +24,9 @@ type TornTransfer struct {
 	Sum      int64
 	// Unlinked means that no leg is lost, but a reference, or the place among the reversals of the original.
 	Unlinked bool
+	// Contested means that nothing is lost now. But while something was, another transfer took one of its references, or a
+	// reversal took what this one had already taken back. No repeat mends that. A post of 0 under SettlingID records that it has been dealt with.
+	Contested bool
 }
 
 // SettlingID, with a transfer's name after it, is the ID of a post that stands in for a leg which cannot be posted again.
@@ -48,13 +51,13 @@ func settledBy(id string) string {
 	return ""
 }
 
-// TornTransfers finds the transfers from before the call that lack a leg, or are unlinked. One that release 0.3 posted shows only if the rest do not add up to zero.
+// TornTransfers finds the transfers from before the call that lack a leg, or are unlinked or contested. One that release 0.3 posted shows only if the rest do not add up to zero.
 // It reads every entry of every account, twice if any is torn or transfers go on meanwhile. It needs a client.Transactor.
 func (l *Ledger) TornTransfers(ctx context.Context) ([]TornTransfer, error) {
 	if l.transactor == nil {
 		return nil, errNoTransactor
 	}
-	s := &tornSearch{l: l, sums: make([]uint64, transferBuckets), lastLeg: map[uint64]int64{}, found: map[string]TornTransfer{}, settling: make(chan struct{}, headsAtOnce)}
+	s := &tornSearch{l: l, sums: make([]uint64, transferBuckets), lastLeg: map[uint64]int64{}, found: map[string]TornTransfer{}, settled: map[string]bool{}, settling: make(chan struct{}, headsAtOnce)}
 	s.looks.SetLimit(headsAtOnce)
 	err := s.addUp(ctx)
 	if err = cmp.Or(err, s.looks.Wait()); err == nil && slices.Max(s.sums) != 0 {
@@ -63,6 +66,7 @@ func (l *Ledger) TornTransfers(ctx context.Context) ([]TornTransfer, error) {
 	if err != nil {
 		return nil, err
 	}
+	maps.DeleteFunc(s.found, func(name string, t TornTransfer) bool { return t.Contested && s.settled[name] })
 	return slices.SortedFunc(maps.Values(s.found), func(a, b TornTransfer) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Name, b.Name)) }), nil
 }
 
@@ -72,6 +76,8 @@ type tornSearch struct {
 	sums []uint64
 	// lastLeg has the number of the last leg that addUp saw in each account, by the hash of its Merchant.
 	lastLeg map[uint64]int64
+	// settled has the names of the transfers for which addUp saw a post stand in.
+	settled map[string]bool
 	// settling has a place for each read of a small account's head.
 	settling chan struct{}
 	// looks are those for the claims of transfers. While they run, mu guards found, which is by name.
@@ -96,6 +102,9 @@ func (s *tornSearch) addUp(ctx context.Context) error {
 		sum, weight := s.bucket(name)
 		*sum += weight * (uint64(e.Amount) + weight*uint64(e.count.share()))
 		s.lastLeg[maphash.Comparable(hashSeed, m)] = e.Seq
+		if e.Transfer == "" {
+			s.settled[name] = true
+		}
 		s.lookForClaims(ctx, m, e)
 	})
 }
@@ -108,11 +117,11 @@ func (s *tornSearch) lookForClaims(ctx context.Context, m Merchant, e storedEntr
 		return
 	}
 	s.looks.Go(func() error {
-		made, err := s.l.hasClaims(ctx, o, e.Transfer)
-		if err == nil && !made {
+		claims, err := s.l.checkClaims(ctx, o, e.Transfer)
+		if err == nil && (claims.lost || claims.contested) {
 			s.mu.Lock()
 			defer s.mu.Unlock()
-			s.found[e.Transfer] = TornTransfer{ID: e.ID, Name: e.Transfer, Merchant: m, Unlinked: true}
+			s.found[e.Transfer] = TornTransfer{ID: e.ID, Name: e.Transfer, Merchant: m, Unlinked: claims.lost, Contested: !claims.lost}
 		}
 		return err
 	})

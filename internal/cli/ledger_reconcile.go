@@ -86,11 +86,12 @@ type reconcileResult struct {
 }
 
 type tornTransfer struct {
-	ID       blob   `json:"id"`
-	Transfer string `json:"transfer"`
-	Account  blob   `json:"account"`
-	Sum      int64  `json:"sum,string"`
-	Unlinked bool   `json:"unlinked,omitempty"`
+	ID        blob   `json:"id"`
+	Transfer  string `json:"transfer"`
+	Account   blob   `json:"account"`
+	Sum       int64  `json:"sum,string"`
+	Unlinked  bool   `json:"unlinked,omitempty"`
+	Contested bool   `json:"contested,omitempty"`
 }
 
 type damagedAccount struct {
@@ -105,11 +106,14 @@ func (r reconcileResult) report(cmd *cobra.Command) error {
 			fmt.Fprintf(w, "%s\t%s\n", d.Account, safeLines(d.Problem))
 		}
 		for _, t := range r.Torn {
-			if t.Unlinked {
-				fmt.Fprintf(w, "transfer %s (%s), in %s, has lost a reference or the link from its original\n", t.ID, safeLines(t.Transfer), t.Account)
-				continue
+			switch name := safeLines(t.Transfer); {
+			case t.Unlinked:
+				fmt.Fprintf(w, "transfer %s (%s), in %s, has lost a reference or the link from its original\n", t.ID, name, t.Account)
+			case t.Contested:
+				fmt.Fprintf(w, "transfer %s (%s), in %s, shares a reference with another or exceeds its original: once you have dealt with that, post 0 with the ID %s\n", t.ID, name, t.Account, ledger.SettlingID+name)
+			default:
+				fmt.Fprintf(w, "transfer %s (%s) has lost a leg: those that are left, such as in %s, add up to %d\n", t.ID, name, t.Account, t.Sum)
 			}
-			fmt.Fprintf(w, "transfer %s (%s) has lost a leg: those that are left, such as in %s, add up to %d\n", t.ID, safeLines(t.Transfer), t.Account, t.Sum)
 		}
 		fmt.Fprintf(w, "accounts that add up: %d, entries: %d\n", r.Accounts, r.Entries)
 	})
@@ -117,7 +121,7 @@ func (r reconcileResult) report(cmd *cobra.Command) error {
 		return exitError{namedError{fmt.Errorf("found damage in %s. One that cannot be put right needs a new account in its place, with the balance and the open holds that your own records show", count(len(r.Damaged), "account")), "damaged"}, exitNo}
 	}
 	if err == nil && r.TornCount > 0 {
-		return exitError{namedError{fmt.Errorf("found %s with a lost leg: repeat each", count(r.TornCount, "transfer")), "damaged"}, exitNo}
+		return exitError{namedError{fmt.Errorf("found %s to put right: repeat each that has lost something", count(r.TornCount, "transfer")), "damaged"}, exitNo}
 	}
 	return err
 }
@@ -213,7 +217,7 @@ func (r *reconcileRun) transfers(cmd *cobra.Command) error {
 	}
 	for _, t := range found.GetTransfers() {
 		account := ledger.Merchant{Region: t.Merchant.GetRegion(), Number: t.Merchant.GetNumber()}
-		r.result.Torn = append(r.result.Torn, tornTransfer{t.Id, t.Transfer, blob(account.Name()), t.Sum, t.Unlinked})
+		r.result.Torn = append(r.result.Torn, tornTransfer{t.Id, t.Transfer, blob(account.Name()), t.Sum, t.Unlinked, t.Contested})
 	}
 	r.result.TornCount = found.GetCount()
 	return err

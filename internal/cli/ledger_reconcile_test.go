@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tallybrook.example/leasekeeper/client"
+	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
 func TestReconcileDoesNotPassWithoutCheckingAnything(t *testing.T) {
@@ -24,6 +25,23 @@ func TestReconcileGoesOnAfterAnAccount(t *testing.T) {
 		step{args: "ledger reconcile --all --after east/1", out: "accounts that add up: 1, entries: 1\n"},
 		step{args: "ledger reconcile --all --after east", code: exitUsage, err: "is not an account"},
 	)
+}
+
+func TestReconcileNamesATransferWhoseReferenceWasTakenAgainUntilThatIsSettled(t *testing.T) {
+	const transfer = "ledger transfer --ref psp:1 --leg east/1=-5 --leg west/2=5 --id "
+	r := serveLedger(t)
+	outputOf(t, "ledger open west/2 --currency EUR", transfer+"first")
+	if _, err := client.Through(r.do).DeleteRange(t.Context(), client.Prefix(account.RefKeys)); err != nil {
+		t.Fatal(err)
+	}
+	outputOf(t, transfer+"second", transfer+"first")
+	var out strings.Builder
+	code := Run(t.Context(), strings.Fields("ledger reconcile --all"), nil, &out, &out)
+	named := regexp.MustCompile(`transfer first .* shares a reference .* ID (\S+)`).FindStringSubmatch(out.String())
+	if code != exitNo || named == nil {
+		t.Fatalf("it exited %d with %s", code, &out)
+	}
+	outputOf(t, "ledger post east/1 --amount 0 --id "+named[1], "ledger reconcile --all")
 }
 
 func TestReconcileNamesTheTransfersThatARecoveryHasTorn(t *testing.T) {

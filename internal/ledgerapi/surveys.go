@@ -58,7 +58,7 @@ func (s *Service) TornTransfers(ctx context.Context, _ *api.TornTransfersRequest
 		torn, err := s.books.TornTransfers(ctx)
 		resp := &api.TornTransfersResponse{Count: int64(len(torn))}
 		for size := 0; len(torn) > 0 && size < pageBytes; torn = torn[1:] {
-			t := &api.TornTransfer{Id: []byte(torn[0].ID), Transfer: torn[0].Name, Merchant: Merchant(torn[0].Merchant), Sum: torn[0].Sum, Unlinked: torn[0].Unlinked}
+			t := &api.TornTransfer{Id: []byte(torn[0].ID), Transfer: torn[0].Name, Merchant: Merchant(torn[0].Merchant), Sum: torn[0].Sum, Unlinked: torn[0].Unlinked, Contested: torn[0].Contested}
 			resp.Transfers, size = append(resp.Transfers, t), size+t.SizeVT()
 		}
 		return resp, err
