@@ -80,6 +80,32 @@ Days' sums and marks took 0.11 MB. They also grow, by about 37 bytes for each ac
 
 **What it costs:** `reconcile --all` can no longer check small accounts in bulk. It took 18 s for 903 retired ones. Retiring only moves whole runs, so a list of 100 in a quiet account may read 100 small blocks, 16 at a time.
 
+## How nodes learn the policies
+
+The node that sets a policy tells all the others. For one that was away, every node also read the settings' key once a minute, all at the same moment. So one holder took a request and a connection from each node, even with no policy.
+
+| Option | Verdict |
+|---|---|
+| Spread the reads over the minute | The holder's work still grows with the cluster |
+| The key's holder tells every node that has not answered | It calls them all again whenever the lease moves |
+| A revision in each range's copy of the books' terms | It changes the replicated state, and setting a policy would need every range to be up |
+| **Only the key's holder polls it. A node that knows a policy tells one other its revision each minute, and that reads the key if its own differs** | Each node makes one call a minute and takes about one. With no policy there are none |
+
+A stale node does no harm, since it reads the key before it stores each object. A node that has restarted retires nothing for about a minute. After all have, the news takes about log₂ N + ln N minutes by the usual estimate, or 17 for 1,000 nodes, against the day that is promised.
+
+**The wrong guess was that this polling had raised an idle node from 0.037 to 0.046 core.** Three labs of six nodes and 3,000 ranges ran side by side on four cores of a very busy machine. These are thousandths of a core for each node, in windows of a minute. The order of the labs changed between the rounds.
+
+| Build | First round | Second | Third |
+|---|---|---|---|
+| Every node polls | 32.6, 32.5 | 28.3, 30.2, 28.9 | 28.3, 29.5, 31.2 |
+| Retention never runs | 30.3, 29.9 | 26.9, 28.5, 27.1 | 28.2, 28.2, 30.3 |
+| Only the holder polls | | 30.2, 31.2, 29.9 | 29.0, 30.1, 32.4 |
+| 1fd42def, from before retention | 29.7, 29.5 | | |
+
+Without retention a node took 0.0001 to 0.003 core less, but ending the polling gave none of that back. Labs of like builds differ by about as much, so neither the rise nor its cause shows at this size.
+
+`status --check` used to pass while the bucket refused everything. It now fails while any node's last pass has met an obstacle, and an alert follows after 30 minutes. A pass that is catching up keeps the last one's obstacle until it ends.
+
 ## Archiving in blocks
 
 The archive now uses the same block of entries, uncompressed and under 24 KiB so that busy nodes do not put it behind posts. The group records which *shelf* of blocks counts for which entries, so blocks need no stamps,
