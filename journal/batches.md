@@ -36,6 +36,9 @@ In batches of 10, a balance took 45 µs through gRPC and 70 through JSON. Batche
 A batch removes the cost of the interface, and the rest is the store's. In a profile of posts, storing three keys on five replicas took 26%, flushes and compactions 15%, evaluating 15%, the loop 14% and a new lab's first scrub 12%.
 One log entry for all of a range's posts was not built. It could save only a part of the loop and of the evaluation, and needs its own rights, request IDs and obstacles. The aim needs fewer keys for each post.
 
+One later profile of transfers in batches, at 594 µs each on busy cores, had evaluating their steps at 19%, flushes and compactions at 16%, applying at 14% and the loop at 14%. Starting the transactions took 4%.
+Applying, flushing and compacting are therefore 30% of a transfer, or about 100 of the 340 µs of a quiet machine. **That alone is twice the aim, so no batching reaches it while a leg stores its present keys and records on five replicas.** The lab had just run another benchmark, whose compactions may be in that share.
+
 **A bug on the way.** A node that made many posts for a caller returned only the first error. A batch then gave `invalid` to the posts before one with a future date, though they had been posted. The node now returns their answers first.
 What is left is slow and not wrong: each post that is refused for a reason of its own, such as a frozen account, costs that account's later posts two more round trips.
 

@@ -74,3 +74,17 @@ One run of the float with only this change gave 360 and 700. Its p99 is that of 
 `TestTransfersNearTheirFloorsNeverWaitInACircle` delivers the steps of transfers between three nearly empty accounts in random orders, with the real
 queue and no time passing, so that only wounds can break a circle. The tests catch five planted bugs: credits that always or never pass, a debit that wounds no credit,
 one that holds none back while awake, and a crowd that keeps what has ended.
+
+## What stands in the way of 20,000 captures a second
+
+This is one profile of 6 s, under `test/bench/transfers -kinds hot-capture`, after the last-leg commit had gone. Five nodes and the caller shared four cores of a machine with a load of 90 on 32, and made 3,063 holds with their captures a second. So the times are high, and the shares say more.
+
+| On the account's holder | µs for a hold and its capture |
+|---|---|
+| All its work | 346 |
+| Evaluating the account's writes, which one goroutine does in order | About 104 |
+| Lookups, among that | About 45 |
+
+The last two rows are what this node spent beyond the region's other node, which had about as many of the payees. 104 µs allows 9,600 a second, close to the 8,000 that were measured on 32 quiet cores. The target needs 50.
+**Even free lookups would leave 59 µs, or 17,000 a second.** A hold, a vote and a commit are three evaluations, and each reads the head and the funds again. The commit also repeats the vote's lookups of the ID and the hold, which keeps it right after a restore.
+The design to try is to keep a busy account's counters decoded between evaluations, and to look up IDs before a write takes its turn. It changes what the pipeline assumes of writes in flight, so it was not built as a small change.
