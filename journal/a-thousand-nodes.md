@@ -66,3 +66,11 @@ The last heartbeat of east was followed by detection after 270, 323 and 908 ms, 
    The tenth of the machines that had lost two cores or more logged only 17% of the lines with waits over 3 s. The cause was not traced. [Ninety nodes show the same in small](time-table-0.5-fenced.md#why-the-last-ones-were-last).
 6. **Connections stay few on most nodes.** The median node had 44 sockets when idle, and 138 to 185 under load. But 15 had over 300 when idle, and 90 under load, with 2,004 at most. The holders of system ranges had 700 to 1,300.
 7. **Leases never rest.** With no fault, 2,300 to 3,900 moved each second. Nodes were found slow 790 times in five minutes.
+
+## What followed
+
+None of this has run on a thousand machines.
+
+- Findings 2 and 3 are mended in [forming a cluster](forming-a-cluster.md#a-thousand-waiting-nodes), and finding 4 in [cold clients](cold-clients.md#pages-that-overlapped).
+- **Cure 7 had a bug.** A node rested after a heartbeat that had failed too, while readers knew only of the first rest. One failure read as 30 to 35 s of silence.
+  Trying again every 5 s would have sent a struggling range six times its usual load. So a node rests for as long as it has been failing, up to its usual rest. One failure now reads as 5 s, as in a small cluster, and ten minutes of outage bring at most 28 attempts, where ten healthy ones have 24.

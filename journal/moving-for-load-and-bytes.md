@@ -59,3 +59,8 @@ A stored figure is replaced only by one that is a third lower, since noise in a 
 
 Counting the new region for every policy was the first plan. Its first node would then be sent a replica of every range of the region next door, before the operator had started the second. So it counts only for policies that name it.
 A cluster whose `init` had no round trips measures none, since its policies' order is documented to decide.
+
+## With the later conditions
+
+The two trials of the results above were run again with 0.5, once each, and **moved almost nothing**. Two nodes served 95% of the busy merchants, and the fullest had 2.36 times its share of the new data.
+Their nodes have CPU and disk to spare, which is when the conditions that were added later hold replicas still. So only the model shows these moves at work now. A trial needs small disks and a CPU quota.
