@@ -840,9 +840,6 @@ type Step struct {
 	// Committed parts anywhere in the range, which are to be forgotten too. Only
 	// legs are forgotten so, since release 0.4 does not know this field.
 	AlsoForget []*PartName `protobuf:"bytes,11,rep,name=also_forget,json=alsoForget,proto3" json:"also_forget,omitempty"`
-	// With VERB_PREPARE of a transfer's first leg: all its other legs. No part is then prepared. Either they are
-	// all posted in one write, as Vote.together says, or nothing changes.
-	Together []*Part `protobuf:"bytes,12,rep,name=together,proto3" json:"together,omitempty"`
 	// With VERB_INQUIRE: a node that is still driving the transaction for a caller says only that, in Vote.driven.
 	UnlessDriven  bool `protobuf:"varint,13,opt,name=unless_driven,json=unlessDriven,proto3" json:"unless_driven,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -966,13 +963,6 @@ func (x *Step) GetCommitDay() int64 {
 func (x *Step) GetAlsoForget() []*PartName {
 	if x != nil {
 		return x.AlsoForget
-	}
-	return nil
-}
-
-func (x *Step) GetTogether() []*Part {
-	if x != nil {
-		return x.Together
 	}
 	return nil
 }
@@ -2647,7 +2637,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"\x04Part\x12+\n" +
 	"\x05batch\x18\x01 \x01(\v2\x15.leasekeeper.v1.BatchR\x05batch\x12\x1c\n" +
 	"\tcommuting\x18\x02 \x01(\bR\tcommuting\x12\x1c\n" +
-	"\totherwise\x18\x03 \x01(\bR\totherwise\"\xaf\x04\n" +
+	"\totherwise\x18\x03 \x01(\bR\totherwise\"\xfd\x03\n" +
 	"\x04Step\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.leasekeeper.v1.VerbR\x04verb\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\fR\x05group\x12\x16\n" +
@@ -2665,8 +2655,7 @@ const file_leasekeeper_v1_batch_proto_rawDesc = "" +
 	"commit_day\x18\n" +
 	" \x01(\x03R\tcommitDay\x129\n" +
 	"\valso_forget\x18\v \x03(\v2\x18.leasekeeper.v1.PartNameR\n" +
-	"alsoForget\x120\n" +
-	"\btogether\x18\f \x03(\v2\x14.leasekeeper.v1.PartR\btogether\x12#\n" +
+	"alsoForget\x12#\n" +
 	"\runless_driven\x18\r \x01(\bR\funlessDriven\"0\n" +
 	"\bPartName\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\fR\x05group\x12\x0e\n" +
@@ -2902,33 +2891,32 @@ var file_leasekeeper_v1_batch_proto_depIdxs = []int32{
 	2,  // 19: leasekeeper.v1.Step.verb:type_name -> leasekeeper.v1.Verb
 	7,  // 20: leasekeeper.v1.Step.part:type_name -> leasekeeper.v1.Part
 	9,  // 21: leasekeeper.v1.Step.also_forget:type_name -> leasekeeper.v1.PartName
-	7,  // 22: leasekeeper.v1.Step.together:type_name -> leasekeeper.v1.Part
-	11, // 23: leasekeeper.v1.PutMany.pairs:type_name -> leasekeeper.v1.Pair
-	29, // 24: leasekeeper.v1.Import.kvs:type_name -> leasekeeper.v1.KeyValue
-	14, // 25: leasekeeper.v1.Import.loss:type_name -> leasekeeper.v1.LossChange
-	13, // 26: leasekeeper.v1.Import.part:type_name -> leasekeeper.v1.PartRecord
-	31, // 27: leasekeeper.v1.Import.books:type_name -> leasekeeper.v1.BooksChange
-	23, // 28: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
-	18, // 29: leasekeeper.v1.Scan.selection:type_name -> leasekeeper.v1.Selection
-	32, // 30: leasekeeper.v1.Scan.add_up:type_name -> leasekeeper.v1.AddUp
-	0,  // 31: leasekeeper.v1.Selection.sort_by:type_name -> leasekeeper.v1.Target
-	23, // 32: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
-	23, // 33: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
-	25, // 34: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
-	29, // 35: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
-	24, // 36: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
-	27, // 37: leasekeeper.v1.OpResult.transaction:type_name -> leasekeeper.v1.TransactionResult
-	26, // 38: leasekeeper.v1.OpResult.pending_puts:type_name -> leasekeeper.v1.PendingPuts
-	33, // 39: leasekeeper.v1.OpResult.posted:type_name -> leasekeeper.v1.Posted
-	34, // 40: leasekeeper.v1.OpResult.reply:type_name -> leasekeeper.v1.LedgerReply
-	35, // 41: leasekeeper.v1.OpResult.sums:type_name -> leasekeeper.v1.AccountSum
-	28, // 42: leasekeeper.v1.TransactionResult.parts:type_name -> leasekeeper.v1.PartResult
-	24, // 43: leasekeeper.v1.PartResult.result:type_name -> leasekeeper.v1.BatchResult
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	11, // 22: leasekeeper.v1.PutMany.pairs:type_name -> leasekeeper.v1.Pair
+	29, // 23: leasekeeper.v1.Import.kvs:type_name -> leasekeeper.v1.KeyValue
+	14, // 24: leasekeeper.v1.Import.loss:type_name -> leasekeeper.v1.LossChange
+	13, // 25: leasekeeper.v1.Import.part:type_name -> leasekeeper.v1.PartRecord
+	31, // 26: leasekeeper.v1.Import.books:type_name -> leasekeeper.v1.BooksChange
+	23, // 27: leasekeeper.v1.Get.key_splices:type_name -> leasekeeper.v1.Splice
+	18, // 28: leasekeeper.v1.Scan.selection:type_name -> leasekeeper.v1.Selection
+	32, // 29: leasekeeper.v1.Scan.add_up:type_name -> leasekeeper.v1.AddUp
+	0,  // 30: leasekeeper.v1.Selection.sort_by:type_name -> leasekeeper.v1.Target
+	23, // 31: leasekeeper.v1.Put.key_splices:type_name -> leasekeeper.v1.Splice
+	23, // 32: leasekeeper.v1.Put.value_splices:type_name -> leasekeeper.v1.Splice
+	25, // 33: leasekeeper.v1.BatchResult.results:type_name -> leasekeeper.v1.OpResult
+	29, // 34: leasekeeper.v1.OpResult.kvs:type_name -> leasekeeper.v1.KeyValue
+	24, // 35: leasekeeper.v1.OpResult.batch:type_name -> leasekeeper.v1.BatchResult
+	27, // 36: leasekeeper.v1.OpResult.transaction:type_name -> leasekeeper.v1.TransactionResult
+	26, // 37: leasekeeper.v1.OpResult.pending_puts:type_name -> leasekeeper.v1.PendingPuts
+	33, // 38: leasekeeper.v1.OpResult.posted:type_name -> leasekeeper.v1.Posted
+	34, // 39: leasekeeper.v1.OpResult.reply:type_name -> leasekeeper.v1.LedgerReply
+	35, // 40: leasekeeper.v1.OpResult.sums:type_name -> leasekeeper.v1.AccountSum
+	28, // 41: leasekeeper.v1.TransactionResult.parts:type_name -> leasekeeper.v1.PartResult
+	24, // 42: leasekeeper.v1.PartResult.result:type_name -> leasekeeper.v1.BatchResult
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_leasekeeper_v1_batch_proto_init() }

@@ -714,18 +714,6 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x68
 	}
-	if len(m.Together) > 0 {
-		for iNdEx := len(m.Together) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Together[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x62
-		}
-	}
 	if len(m.AlsoForget) > 0 {
 		for iNdEx := len(m.AlsoForget) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.AlsoForget[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2616,12 +2604,6 @@ func (m *Step) SizeVT() (n int) {
 	}
 	if len(m.AlsoForget) > 0 {
 		for _, e := range m.AlsoForget {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.Together) > 0 {
-		for _, e := range m.Together {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -4781,40 +4763,6 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 			}
 			m.AlsoForget = append(m.AlsoForget, &PartName{})
 			if err := m.AlsoForget[len(m.AlsoForget)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 12:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Together", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Together = append(m.Together, &Part{})
-			if err := m.Together[len(m.Together)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10197,40 +10145,6 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.AlsoForget = append(m.AlsoForget, &PartName{})
 			if err := m.AlsoForget[len(m.AlsoForget)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 12:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Together", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Together = append(m.Together, &Part{})
-			if err := m.Together[len(m.Together)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

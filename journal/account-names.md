@@ -20,6 +20,7 @@ The plan was to put all of a merchant's accounts in one key group, so that a tra
 
 The reason for one group went when [legs in one range began to commit in one entry](typed-legs.md). Accounts that share a prefix share a range until it splits among them, which it should if they are large or hot.
 So **a merchant's accounts do not share a key group**, against the plan. What is lost is that a raw batch cannot use two of them without a transaction.
+That entry was [later taken out](the-last-leg.md#why-it-was-taken-out), so such a transfer takes two round trips, as in 0.4.
 
 ## Details that could have gone wrong
 

@@ -109,7 +109,7 @@ These are three alternating runs of `test/bench/transfers -callers 2048 -for 6s`
 
 In return, no transfer takes three commits in a row, and a refusal no longer waits for the aborts. One rule stays from the first fix: after a recovery, the time and day come from a part that has committed.
 
-**What is left.** Legs that share a range are [posted by one entry](typed-legs.md), which a recovery can bring back too. That is normally whole, like a post. But the range may since have split between the accounts, and just one half
+**The single entry for a range's legs went too.** Those were [posted by one entry](typed-legs.md), which a recovery can bring back. That is normally whole, like a post. But the range may since have split between the accounts, and just one half
 be rebuilt from a copy that missed the split. One leg then comes back. A repeat posts the others, unless the transfer has meanwhile been refused. This was found by reading, and has not been reproduced.
 
 ## What each change gained

@@ -14,7 +14,7 @@ The two-phase commit is unchanged. A part may now be one `LegOp`.
 - **A leg's outline is a general batch that is never run.** It has the few tests, adds and puts that others must not disturb. Escrow, the queue, wounds and overtaking therefore needed no new code, and a leg of 0.4 that is open when the upgrade is finalized sits beside typed ones.
   The outline is built only when a second write comes to the group.
 - **Votes carry a day**, and all the legs commit with the latest, as they do with the time.
-- **Legs in one range are posted by one entry.**
+- **Legs in one range were posted by one entry**, until we found that [a recovery could post one of them alone](the-last-leg.md#why-it-was-taken-out).
 - **A leg's record is deleted by the next prepare for its range**, or after half a second with the range's others.
 
 ## What each change gained

@@ -115,18 +115,14 @@ func (d *Driver) Run(req *api.Request, done func(*api.Response)) {
 	}
 	if r.ofLegs = batch.LegOf(t.Parts[0]) != nil; r.ofLegs {
 		for i := range r.parts {
-			r.parts[i].leg = batch.LegOf(t.Parts[i]) != nil
 			r.parts[i].rangeName = d.rangeOf(groups[i])
 		}
 	}
-	if r.together() {
-		// A late copy of that step could follow a refusal, so the run must then go on to the first part's vote.
-		r.postTogether(func() { d.prepare(r, len(content)) })
-	} else if refusal := d.refuseIfBusy(groups, r.ofLegs); refusal != nil {
+	if refusal := d.refuseIfBusy(groups, r.ofLegs); refusal != nil {
 		r.answer(&api.Response{Error: refusal})
-	} else {
-		d.prepare(r, len(content))
+		return
 	}
+	d.prepare(r, len(content))
 }
 
 // prepare begins the first phase of a caller's run, whose parts have the given size.

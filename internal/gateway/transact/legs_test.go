@@ -17,8 +17,6 @@ import (
 type willing struct {
 	*testing.T
 	*Driver
-	// apart makes them decline to post legs together.
-	apart     bool
 	sent      []string
 	transfers int
 }
@@ -30,10 +28,6 @@ func newWilling(t *testing.T) *willing {
 		step, result := batch.StepOf(req.Batch), &api.BatchResult{Succeeded: true}
 		name, vote := fmt.Sprintf("%v %s", step.Verb, regionOf(step.Group))[len("VERB_"):], &api.Vote{Standing: txn.Prepared, Day: int64(len(regionOf(step.Group)))}
 		switch {
-		case len(step.Together) > 0 && w.apart:
-			name, vote = "TOGETHER", new(api.Vote)
-		case len(step.Together) > 0:
-			name, vote = "TOGETHER", &api.Vote{Standing: txn.Refused, Together: []*api.BatchResult{result, result}}
 		case step.Verb == api.Verb_VERB_COMMIT:
 			name, vote = fmt.Sprint(name, " on ", step.CommitDay), &api.Vote{Standing: txn.Committed, Result: result}
 		case len(step.AlsoForget) > 0:
@@ -78,16 +72,11 @@ func (w *willing) expectSent(want string) {
 	w.sent = nil
 }
 
-func TestLegsInOneRangeTakeOneStepUnlessItsHolderDeclines(t *testing.T) {
+// A recovery can apply an entry that never committed, and to only some of a range's accounts. So none may both vote and post.
+func TestLegsInOneRangeAllVoteBeforeAnyIsPosted(t *testing.T) {
 	w := newWilling(t)
 	w.transfer("east", "east")
-	for range passingFlushes {
-		w.Flush()
-	}
-	w.expectSent("TOGETHER")
-	w.apart = true
-	w.transfer("east", "east")
-	w.expectSent("TOGETHER, PREPARE east, PREPARE east, COMMIT east on 4, COMMIT east on 4")
+	w.expectSent("PREPARE east, PREPARE east, COMMIT east on 4, COMMIT east on 4")
 }
 
 func TestLegsShareTheLatestDayAndAreForgottenInPassing(t *testing.T) {

@@ -12,9 +12,7 @@ import (
 // A commit is reported only once every part has applied, so that even a request which overtakes
 // sees it.
 func (r *run) outcome(verdict api.Verb) *api.Response {
-	switch posted := r.postedTogether(); {
-	case posted != nil:
-		return posted
+	switch {
 	case r.find(func(v *api.Vote) bool { return v.GetStanding() != txn.Committed || v.Result == nil }) < 0:
 		return r.committed()
 	case r.hadNoEffect():

@@ -44,9 +44,8 @@ type run struct {
 // part is what a run knows of one part.
 type part struct {
 	group []byte
-	// These are set only in a transfer. rangeName is by Config.RangeOf.
+	// rangeName is by Config.RangeOf, and is set only in a transfer.
 	rangeName string
-	leg       bool
 	// prepare is the caller's part, until it has been sent.
 	prepare *api.Step
 	// sent is the last step to be sent. Each is sent once, since Config.Send retries.

@@ -107,12 +107,6 @@ func (c *checker) step(step *api.Step) error {
 	if err == nil && (!named(step.Group) || !slices.ContainsFunc(step.Groups, named)) {
 		return fmt.Errorf("a step does not name the key group of its part, %q", group)
 	}
-	if err == nil && len(step.Together) > 0 {
-		all := append([]*api.Part{step.Part}, step.Together...)
-		if _, err = Groups(&api.Transaction{Parts: all}); err == nil && slices.ContainsFunc(all, func(p *api.Part) bool { return LegOf(p) == nil }) {
-			return errors.New("only the legs of a transfer are posted together")
-		}
-	}
 	return err
 }
 

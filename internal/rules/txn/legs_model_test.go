@@ -25,19 +25,19 @@ import (
 )
 
 // TestModelOfLegs is TestModel for the ledger's transfers and captures, among three accounts that start in one range, which then splits.
-// Each driver has its own idea of the ranges, so one attempt of a request may post its legs together while another asks for votes, in any order.
+// Each driver has its own idea of the ranges, by which it forgets legs in passing.
 // The accounts' clocks differ, and the second's is past midnight.
 func TestModelOfLegs(t *testing.T) {
 	t.Parallel()
-	var voted, together int
+	voted := 0
 	for seed := range *walks / 4 {
 		m := newLegsModel(seed)
 		if err := m.walk(); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		voted, together = voted+m.voted, together+m.together
+		voted += m.voted
 	}
-	if t.Logf("%d legs were committed after votes, and %d transfers posted together", voted, together); voted == 0 || together == 0 {
+	if t.Logf("%d legs were committed", voted); voted == 0 {
 		t.Error("the model tests too little")
 	}
 }
@@ -81,7 +81,7 @@ type legsModel struct {
 	deciding bool
 	epoch    ranges.RecoveryEpoch
 
-	voted, together int
+	voted int
 }
 
 type partsHistory struct {
@@ -201,7 +201,7 @@ func (m *legsModel) step(req *api.Request) *api.Response {
 		m.unixMilli += dayMillis
 	}
 	_, table := m.enter(step.Group)
-	d, err := table.Decide(id, step, txn.Holder{Time: now, Now: m.unixMilli, Span: m.span, Epoch: m.epochOf(step.Group)}, m)
+	d, err := table.Decide(id, step, txn.Holder{Time: now, Now: m.unixMilli, Epoch: m.epochOf(step.Group)}, m)
 	if check(err); d.Vote == nil {
 		return nil
 	}
@@ -213,7 +213,6 @@ func (m *legsModel) step(req *api.Request) *api.Response {
 	}
 	if d.Remember {
 		m.memory[m.stepping] = txn.Memory{Found: true, Digest: step.Digest, Vote: d.Vote}
-		m.together += min(len(d.Vote.Together), 1)
 	}
 	return &api.Response{Vote: d.Vote, Timestamp: int64(now), RecoveryEpoch: uint64(m.epochOf(step.Group))}
 }

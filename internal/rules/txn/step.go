@@ -6,7 +6,6 @@ import (
 
 	"tallybrook.example/leasekeeper/api"
 	"tallybrook.example/leasekeeper/internal/base/clock"
-	"tallybrook.example/leasekeeper/internal/base/keys"
 	"tallybrook.example/leasekeeper/internal/base/ranges"
 	"tallybrook.example/leasekeeper/internal/rules/batch"
 )
@@ -18,7 +17,7 @@ type Data interface {
 	Recall() (Memory, error)
 	// Try evaluates a batch as batch.Voting, and discards its writes. headroom is how much its result may yet grow.
 	Try(*api.Batch) (_ *api.Response, headroom int, _ error)
-	// Run evaluates it as batch.Committing, and keeps its writes. A step runs at most one in each group.
+	// Run evaluates it as batch.Committing, and keeps its writes. A step runs at most one.
 	Run(*api.Batch) (*api.Response, error)
 }
 
@@ -41,8 +40,6 @@ type Holder struct {
 	Epoch ranges.RecoveryEpoch
 	// Now is the store's clock, as the step's batch will read it, in Unix milliseconds.
 	Now int64
-	// Span has the range's keys.
-	Span keys.Span
 }
 
 // Decision is what a holder does about one step.
@@ -104,8 +101,6 @@ func (t *Table) decide(id ID, step *api.Step, h Holder, data Data) (Decision, er
 		return s.refuse(nil), nil
 	case memory.TooNew:
 		return s.refuse(&api.Error{Code: api.Code_CODE_ABORTED, Message: "the transaction's ID is from the future: make IDs from the cluster's time"}), nil
-	case len(step.Together) > 0:
-		return t.postTogether(&s)
 	}
 	return s.prepare(t.OpenIn(step.Group))
 }
@@ -166,7 +161,7 @@ func (s *stepper) repeat(memory Memory) Decision {
 	case vote.GetStanding() == Lost:
 	case vote == nil || memory.Digest != s.Digest:
 		return s.reused()
-	case vote.Standing == Refused && len(vote.Together) == 0 && (vote.RecoveryEpoch != uint64(s.Epoch) || !s.inExpectedEpoch()):
+	case vote.Standing == Refused && (vote.RecoveryEpoch != uint64(s.Epoch) || !s.inExpectedEpoch()):
 		// A recovery applies entries that never committed, so this no may have been replaced by a yes.
 		return Decision{Vote: s.vote(Lost, 0)}
 	}

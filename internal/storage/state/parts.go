@@ -94,7 +94,7 @@ func (e *Evaluator) EvaluateStep(req *api.Request, table *txn.Table, now clock.W
 	out.Command.Time = max(e.nextTime(now), clock.Timestamp(step.CommitTime)+1)
 	r.id = idKey(r.id[:0], e.desc.Space, step.Group, req.Id)
 	data := stepData{pendingView: pendingView{&r.view, &e.pending}, evaluator: e, reader: r, id: req.Id, now: now, out: &out}
-	decision, err := table.Decide(txn.IDOf(req.Id), step, txn.Holder{Time: out.Command.Time, Epoch: e.desc.RecoveryEpoch(), Now: now.UnixMilli(), Span: e.desc.Span}, &data)
+	decision, err := table.Decide(txn.IDOf(req.Id), step, txn.Holder{Time: out.Command.Time, Epoch: e.desc.RecoveryEpoch(), Now: now.UnixMilli()}, &data)
 	if err == nil && decision.Vote == nil {
 		return Evaluation{}, decision, r.view.unfollow()
 	}
