@@ -15,7 +15,7 @@ The plan was to put all of a merchant's accounts in one key group, so that a tra
 | Code that parses or builds keys | About 25 places, and the archive needs a second stem | None |
 | Transactions | A part must hold legs of several accounts | As they are |
 | A group's size | 24 MiB for each account before archiving, so three busy accounts pass a range's 64 MiB, and the group cannot split | Bounded as today |
-| A transfer among a merchant's accounts | Always one entry | One entry, unless a range ends between them |
+| A transfer among a merchant's accounts | Always one entry | One entry at the time, unless a range ended between them |
 | Rights, placement, feeds and listings for a merchant | Need a translation | The prefix `east/acct_1NfZ/` |
 
 The reason for one group went when [legs in one range began to commit in one entry](typed-legs.md). Accounts that share a prefix share a range until it splits among them, which it should if they are large or hot.

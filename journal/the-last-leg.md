@@ -112,6 +112,10 @@ In return, no transfer takes three commits in a row, and a refusal no longer wai
 **The single entry for a range's legs went too.** Those were [posted by one entry](typed-legs.md), which a recovery can bring back. That is normally whole, like a post. But the range may since have split between the accounts, and just one half
 be rebuilt from a copy that missed the split. One leg then comes back. A repeat posts the others, unless the transfer has meanwhile been refused. This was found by reading, and has not been reproduced.
 
+The entry had made such a transfer take one round trip and not two, and 226 to 343 µs against 545 to 1,082. Its code is in [attempts/legs-in-one-entry.patch](attempts/legs-in-one-entry.patch).
+It could come back for accounts that no split can part, such as a merchant's in one key group. Or a split could wait until every replica that may have an earlier term's entries has caught up or been removed for good.
+A recovery could also stop before such an entry when it uses only part of a copy, but that drops acknowledged writes, and every patch from another copy would have to stop there too.
+
 ## What each change gained
 
 | Change | By itself |

@@ -43,6 +43,8 @@ At a post's cost for each of those, that is about 4.5 posts, and we measure 4.2 
 
 ## One entry for the legs of a range
 
+This has since been [taken out](the-last-leg.md#why-it-was-taken-out).
+
 The first version was an ordinary write with all the legs, under a request ID derived from the transaction's. It had two faults.
 
 - The derived ID flipped the nonce's last bit. Nonces are counters, so it took the next request's, as the simulation and the benchmark showed at once.
