@@ -18,6 +18,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [shorter-timeouts](shorter-timeouts.md) | Timeouts of 100 ms for busy nodes, promises that follow the round trip, and three ways in which that lost elections |
 | [fenced-commits](fenced-commits.md) | An acquisition is logged while promises run out, a refused heir stands again, and why the fence alone gained nothing |
 | [moves-that-keep-serving](moves-that-keep-serving.md) | A holder answers reads until its target is ready to commit |
+| [long-pauses](long-pauses.md) | Five ways in which a hiccup during a failover cost another second, and why the simulation had shown none |
 | [quick-elections](quick-elections.md) | Two round trips from silence to service, and why a stalled disk lost elections |
 | [fetching-without-a-leader](fetching-without-a-leader.md) | Replicas with no leader level their logs, so that any majority that can talk elects one |
 | [two-modes](two-modes.md) | Why a failover took either half a second or a whole one |
