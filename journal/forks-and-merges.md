@@ -60,4 +60,4 @@ That takes a confirmation after an outage that began during the one round trip o
 | Five real nodes, 240 ms apart, lose power while 29 callers split and merge. Three return, and are confirmed | In two runs, three ranges and then one had a seal in doubt. `recover` rebuilt just those, and every key was right. A run with 14 callers, 150 ms apart, had none |
 | Nine encrypted nodes, with a prefix under `--only`, run `marketplace` beside about 100 merges. Four or five are killed, and then `recover` runs | In three runs every account reconciled, and no confined range went to the other region. With a current survivor the trial balance was zero |
 | The last two of those runs, in which the survivor was paused first and the lost nodes returned | `reconcile --all` named six and two transfers with a lost leg. The six added up to the trial balance, and we did not add up the two. The returning nodes saved and reported their copies |
-| The simulation, 1,200 fresh seeds | All pass, with 10 merges in a seed, against about 15 on earlier builds. In 900 of them a seal in doubt held back four campaigns. It has no `recover`, so a seed would miss its limit if a seal were in doubt and the silent voters gone for good |
+| The simulation, 1,200 fresh seeds | All pass, with 10 merges in a seed, against about 15 on earlier builds. In 900 of them a seal in doubt held back four campaigns. **One of 300 further seeds fails, 9300296.** A seal is in doubt and two voters are gone for good. The simulated operator only confirms, and has no `recover`, so the range misses its 10 s. The revocable freeze would end that |
