@@ -229,6 +229,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [region-loss-with-short-timeouts](region-loss-with-short-timeouts.md) | Four builds through a region's loss on the same thirty machines, and the rule for a deaf node |
 | [arrears](arrears.md) | A slow survivor logs writes and applies them later, and windows that follow a write's time |
 | [full-nodes](full-nodes.md) | Where a request waits after a takeover, slow pairs, and telling a full node from a slow one |
+| [shedding-beside-a-hot-range](shedding-beside-a-hot-range.md) | Why a full node keeps its leases, why leases move with no fault, and a cure that was not adopted |
 | [slow-machines](slow-machines.md) | One signal for slow nodes, the timers behind false takeovers, and a region's loss beside a slow survivor |
 | [second-limits](second-limits.md) | Limits that a marked test must still keep, and tests that were made strict again |
 | [third-release-figures](third-release-figures.md) | Every run of the main job on nine nodes, in 0.2 and 0.3 |
