@@ -103,6 +103,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [steady-replication](steady-replication.md) | Groups that append and commit without the Raft library, which checks them later |
 | [campaign-window](campaign-window.md) | Campaigns paced by their own answers, and a trial of seven rules about lateness, of which four went |
 | [what-a-takeover-costs](what-a-takeover-costs.md) | The profile of a takeover and a return, why frames for cohorts were not built, and the decision to keep our own Raft |
+| [return-on-two-cores](return-on-two-cores.md) | A region's return with and without the deleted rules about lateness, and what keeps a range's costs from their targets |
 | [own-raft](own-raft.md) | Replacing etcd's library and its bypass by one path, with the library as the tests' oracle |
 | [log-index-and-catching-up](log-index-and-catching-up.md) | A chained index that gained nothing, and reading a returned peer's entries in one pass |
 | [driver-ticks](driver-ticks.md) | Who turns the loop, the length of a tick, and a large node's ceiling |

@@ -62,7 +62,7 @@ The spacing of frames made no difference here, but it is meant for loads that th
 Six runs cannot show a small loss, and the four were not tried together without the fifth on that machine.
 
 **The case still does not pass reliably on two cores.** With the deletions it ran three times, with 45 s watched, on a Xeon machine where other jobs also took those cores at times. The fewest leased were 88, 40 and 0%.
-The first two failed no request, with worst waits of 1.9 and 1.5 s. The third, whose cores were 100% busy before the cut, failed 14,597. No build with the four rules ran beside them. Earlier that day, one such build kept 96% and the build before the window 63%.
+The first two failed no request, with worst waits of 1.9 and 1.5 s. The third, whose cores were 100% busy before the cut, failed 14,597. No build with the four rules ran beside them. Earlier that day, one such build kept 96% and the build before the window 63%. [Later runs with a control](return-on-two-cores.md) found no harm from the deletions.
 
 ## What this does not cure
 

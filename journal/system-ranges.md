@@ -81,3 +81,22 @@ die. A node is dead once that clock is 5 minutes past its last heartbeat.
 On 45 processes with 450 ranges, nine nodes were killed so that all three system ranges lost their
 majority. The 358 user ranges that still had one all had a lease. Three more holders were then killed
 in turn, and their ranges regained leases in 1.34, 1.13 and 1.20 s. Nine new clients each wrote a key.
+
+## Their place in a storm
+
+A fault test required the last system range to be served within 100 ms of the last user range, on real processes. It failed once after fenced commits, and taking its round trips out left it with little that could fail.
+
+The priority had not been lost. On virtual time, with 1,330 user ranges, each successor served its system ranges with its very first user ranges. But a far successor is later with all of its ranges: 1.22 s against 0.93 s, at round trips of 75 to 150 ms.
+So the old test compared distances whenever a system range's heir was farther away than the user ranges' were.
+
+The fault test has its round trips back, and checks the limits of 3 and 10 s. `TestSystemRangesComeFirstInAStorm` in package `store` judges the order at each successor, with no tolerance. It has round trips, and limits how fast a store reads its frames.
+
+| Planted | Cases that fail, of four |
+|---|---|
+| The keeper does not sort system ranges first, and their campaigns queue with the others | 4 |
+| The same, with no priority in the outbox, among ready groups or in the time for a storm | 4 |
+| Only the sort, only the queue or only the outbox | 0, since either of the first two is enough in a failover. The sort and the outbox have unit tests |
+
+Its first form failed on those bugs for the wrong reason: its fixed victim then held no system lease. It now takes the node that has the most.
+
+Frames that have already left are not overtaken. With each connection limited to 50 KB a second, system ranges took up to 2.5 s, and a few followed some user ranges.
