@@ -31,6 +31,8 @@ type world struct {
 	noMajority atomic.Bool
 	// joinsHang makes every Join last until its caller gives up.
 	joinsHang atomic.Bool
+	// beginsLost makes every Begin fail.
+	beginsLost atomic.Bool
 	// balanced are the nodes behind the address "balancer".
 	balanced []string
 	// delay is a time.Duration that is added to every call.
@@ -128,6 +130,9 @@ func (l link) Invoke(ctx context.Context, _ string, req, reply any, _ ...grpc.Ca
 	case *peerpb.OfferRequest:
 		resp, err = p.Offer(ctx, req)
 	case *peerpb.BeginRequest:
+		if l.w.beginsLost.Load() {
+			return context.DeadlineExceeded
+		}
 		resp, err = p.Begin(ctx, req)
 	case *peerpb.JoinRequest:
 		if l.w.joinsHang.Load() {
@@ -159,6 +164,20 @@ func (w *world) expectFounders(cluster string, nodes []*process) {
 		if got := <-p.outcome; got.Cluster != cluster || len(got.Plan.GetNodes()) != len(nodes) {
 			w.t.Errorf("%s ended with %+v, want a plan of cluster %s with %d nodes", p.cfg.Self.Addr, got, cluster, len(nodes))
 		}
+	}
+}
+
+func TestAClusterBeginsEvenIfEveryAnnouncementIsLost(t *testing.T) {
+	for through := range 3 {
+		inWorld(t, func(w *world) {
+			nodes := w.three()
+			w.beginsLost.Store(true)
+			cluster, _, err := w.init(nodes[through], len(nodes))
+			if begun, _ := nodes[through].state(); err != nil || begun != cluster {
+				w.t.Fatalf("init made %q, and its node is in %q: %v", cluster, begun, err)
+			}
+			w.expectFounders(cluster, nodes)
+		})
 	}
 }
 

@@ -103,4 +103,6 @@ func (n *Node) announce(ctx context.Context, plan *peerpb.Plan) {
 		})
 	}
 	begins.Wait()
+	// After a stall every call can have timed out, and no node would have anybody to learn from.
+	n.begin(plan.Cluster)
 }
