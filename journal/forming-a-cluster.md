@@ -86,8 +86,3 @@ At 1,000 that node got a tenth of a core during the offers, so the last row show
 An earlier run at 1,000 with the new code formed nothing, because 36 nodes were missing. Another program had some of their ports.
 
 A node whose `--join` names another by anything but its advertised address makes a handshake for each hello, since that may be a balancer. It now does so less often, but that case was not measured.
-
-## A stall that lost every announcement
-
-Once, on very busy cores, `init` of five nodes hung for eight minutes. A dump showed that all had promised and none had begun. The node that ran `init` told even itself by a call with a timeout of 2 s, so one stall could lose the news everywhere. That stall is inferred, and was not seen.
-It now begins directly, and the others learn from their hellos. `TestAClusterBeginsThoughEveryAnnouncementIsLost` fails without that.

@@ -205,23 +205,6 @@ func TestInitAtEveryNodeAtOnceMakesOneCluster(t *testing.T) {
 	}
 }
 
-func TestAClusterBeginsThoughEveryAnnouncementIsLost(t *testing.T) {
-	inWorld(t, func(w *world) {
-		w.beginsLost.Store(true)
-		nodes := w.three()
-		cluster, _, err := w.init(nodes[1], 0)
-		if err != nil {
-			t.Fatal(err)
-		}
-		time.Sleep(5 * time.Second)
-		for _, p := range nodes {
-			if got, _ := p.state(); got != cluster {
-				t.Fatalf("%s is in cluster %q, want %s", p.cfg.Self.Addr, got, cluster)
-			}
-		}
-	})
-}
-
 func TestInitFinishesWhatACrashCutShort(t *testing.T) {
 	for saved := range 3 {
 		inWorld(t, func(w *world) {

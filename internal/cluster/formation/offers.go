@@ -95,7 +95,6 @@ func (n *Node) offer(ctx context.Context, plan *peerpb.Plan, steps [][]*peerpb.C
 
 // announce tells a plan's nodes that all have promised.
 func (n *Node) announce(ctx context.Context, plan *peerpb.Plan) {
-	n.begin(plan.Cluster) // One stall can time out every call, even that to this node.
 	var begins sync.WaitGroup
 	for _, c := range plan.Nodes {
 		begins.Go(func() {
