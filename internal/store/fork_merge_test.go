@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tallybrook.example/leasekeeper/api"
+	"tallybrook.example/leasekeeper/internal/rules/keeper"
 	"tallybrook.example/leasekeeper/internal/rules/proof"
 	"tallybrook.example/leasekeeper/internal/storage/state"
 	"tallybrook.example/leasekeeper/internal/store/replicas"
@@ -96,6 +97,9 @@ func TestAWrongConfirmationCommitsNoSeal(t *testing.T) {
 	restored.Peers.Confirm()
 	if c.advance(10 * time.Second); !inDoubt() {
 		t.Error("recover would not rebuild the range")
+	}
+	if reason := stale.Replicas.Get(sealedRange).Report().Reason; reason != keeper.SealInDoubt {
+		t.Errorf("the operator is told that %s", reason)
 	}
 	c.mergeIfSealed(stale)
 	listed := c.holderOf(theRange).Replicas.Get(theRange).State.Desc

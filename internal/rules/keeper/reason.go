@@ -31,6 +31,7 @@ const (
 	NoLeader      Reason = "no leader is known"
 	LeaderSilent  Reason = "the leader's node is silent"
 	AwaitingProof Reason = "some replicas are silent, and too many of the others have rebooted and may have lost writes: see `leasekeeper status`"
+	SealInDoubt   Reason = "the range was being merged, which a confirmation cannot settle: bring its silent nodes back, or run `leasekeeper recover`"
 
 	// Anyone's.
 	DiskStalled Reason = "this node's disk makes no progress"

@@ -93,6 +93,9 @@ func (r *Replica) Report() stats.Report {
 	if r.State.Lease.Held() {
 		report.Holder = r.Member(r.State.Lease.Holder.Replica).Node
 	}
+	if r.SealInDoubt() {
+		report.Reason = keeper.SealInDoubt
+	}
 	if r.leadership == nil {
 		return report
 	}
