@@ -3,7 +3,7 @@
 Up to release 0.4, any program could write the ledger by sending general batches, so the manual specified them. Now leaseholders make the entries, and refuse such batches once the upgrade is final. Package `ledger` still sends them until then,
 and still follows the rest to settle transfers, to archive and to check an account after a recovery. The order of the steps is what keeps a post from applying twice, so they are recorded here.
 
-[Formats](../docs/formats.md#the-ledgers-format) defines the keys and values, and the [test vectors](../ledger/testdata/vectors.md) show the batches in full.
+[The ledger's format](../ledger/FORMAT.md) defines the keys and values, and the [test vectors](../ledger/testdata/vectors.md) show the batches in full.
 
 ## Posting
 
@@ -32,7 +32,7 @@ A post must find its ID's earlier record, even while that record is being moved 
    ```
 
    `<n>` is a splice of operation `n` of the same branch. Work out `FLOOR - AMOUNT - 1` without overflow. If it is below
-   -2^63, post as if there were no floor. If it is above 2^63 - 1, use that. [Dates](../docs/formats.md#dates) says what to send as `TIME`.
+   -2^63, post as if there were no floor. If it is above 2^63 - 1, use that. [Dates](../ledger/FORMAT.md#dates) says what to send as `TIME`.
 3. Act on the response.
 
    | Response | Meaning |
@@ -41,19 +41,19 @@ A post must find its ID's earlier record, even while that record is being moved 
    | It succeeded, and operation 2 did not | Declined |
    | Condition 0 failed | Go to step 4 with the record that came back |
    | Condition 1 failed | IDs have left since `C`. Take `C` from the head that came back, and go to step 1 |
-   | `CODE_NOT_INTEGER` | The merchant is of format 1. [Upgrade](../docs/formats.md#format-1) it, and go to step 1. A second time, it is damaged |
+   | `CODE_NOT_INTEGER` | The merchant is of format 1. [Upgrade](../ledger/FORMAT.md#format-1) it, and go to step 1. A second time, it is damaged |
    | `CODE_OVERFLOW` | If the head shows that the account has had a hold, go to step 1 with [that form](#holds) of the batch. Otherwise go to step 1, with a batch of `put M}/id/ID "overflow DIGEST"` and `add M}/refused 1` as operation 2. If that batch succeeds, the post is declined. If it overflows too, the account is closed |
    | Any other error, or none | No answer yet. Go to step 1, now or later |
 
 4. The ID has a record. If its `DIGEST` is not this post's, that is a conflict. Otherwise the record is the answer.
    But if the data starts like a [leg's](#transfers), with 32 lower-case hexadecimal digits and a space, a record of the other kind of call is a conflict too. A receipt's kind shows in its entry's `TIME`.
-   A refusal of such data is written with the [note](../docs/formats.md#notes) `hold=ID`. If that is missing, take the refusal for your own kind.
+   A refusal of such data is written with the [note](../ledger/FORMAT.md#notes) `hold=ID`. If that is missing, take the refusal for your own kind.
 
 Condition 1 is what stops a double post. Without it, a repeat whose ID was being archived could find it in neither place.
 
 ## Transfers
 
-A transfer is one transaction, with a commuting part for each leg. A `LegOp` stores what the part below does, apart from the [effective date](../docs/formats.md#effective-dates), and a capture deletes its hold's keys at once. Do a post's step 1 for each leg first.
+A transfer is one transaction, with a commuting part for each leg. A `LegOp` stores what the part below does, apart from the [effective date](../ledger/FORMAT.md#effective-dates), and a capture deletes its hold's keys at once. Do a post's step 1 for each leg first.
 
 ```
 if    a post's conditions, with this in place of condition 1: value of M}/currency = CURRENCY
@@ -67,7 +67,7 @@ If the transaction does not commit, read each leg's head, currency and record of
 
 | If | Then |
 |---|---|
-| No leg has its receipt, and a record is a refusal of this leg, or else one is a conflict | That is the answer, unless it is a conflict and an account has the [note](../docs/formats.md#notes) of an obstacle |
+| No leg has its receipt, and a record is a refusal of this leg, or else one is a conflict | That is the answer, unless it is a conflict and an account has the [note](../ledger/FORMAT.md#notes) of an obstacle |
 | Every leg has its receipt | They are the answer |
 | Some legs have theirs | Send those of the other legs that can be posted, if the currencies still add up. Report damage for any that is left |
 | An account is not open, or none is closed and the currencies do not add up | Report that, and record nothing |
@@ -78,14 +78,14 @@ If the transaction does not commit, read each leg's head, currency and record of
 Before you record either, look in every account for the note of an obstacle, which is then the answer. Otherwise send a transaction with a part for each account that is not closed. Each is a leg's part, with the record in place of the
 entry and receipt, and with the condition that the note is missing in place of the currency's. The refusal is the answer only if that commits.
 
-A [claim](../docs/formats.md#records-and-claims) that cannot be made is an obstacle, and a repeat makes one that is missing.
+A [claim](../ledger/FORMAT.md#records-and-claims) that cannot be made is an obstacle, and a repeat makes one that is missing.
 
 ## Holds
 
 Before an account's first hold, a transaction of one part puts `M}/funds` from the head's `BALANCE` and `WRITTEN`, and raises `head[WRITTEN]` to 2^63 - 2. From then on, a post or a leg
 has the condition that `head[WRITTEN]` is that number, adds to `funds[WRITTEN]` in its place, adds its amount to `funds[AVAILABLE]` too, and tests its floor there.
 
-A hold's first answer and its end are [notes](../docs/formats.md#notes). A hold is placed by a post's batch for the first of these, which moves the amount from `AVAILABLE` to `HELD` and writes the hold's keys in place of an entry. Capture, void and expiry each
+A hold's first answer and its end are [notes](../ledger/FORMAT.md#notes). A hold is placed by a post's batch for the first of these, which moves the amount from `AVAILABLE` to `HELD` and writes the hold's keys in place of an entry. Capture, void and expiry each
 have the condition that `M}/hold/ID` still has its amount and time, move that back, and write the second record. Expiry also needs `EXPIRES` to be below the store's clock, and a capture needs it to be above.
 End the overdue holds before any answer that depends on them. A read misses a hold that is still being replicated, so record a decline only if you have looked for them after a write of the same call has returned.
 Scan `M}/due/` with `pending_puts`. A hold that it names has an unfinished capture: count it as open, and end it only before a decline.
@@ -119,7 +119,7 @@ Archiving copies records out of the key group, and deletes the originals only af
 Revisions go forward across a restore or a recovery, so a later round is above any `C` that a poster still remembers.
 
 A post is turned away only if `PURGED` has passed its `C`, so a pause between steps 2 and 4 lets busy posters learn `R` at
-no cost. Entries need no round: copy them to `M~e/`, and then delete them, oldest first and never the newest, in batches that extend [the fingerprint](../docs/formats.md#the-fingerprint). Any number of
+no cost. Entries need no round: copy them to `M~e/`, and then delete them, oldest first and never the newest, in batches that extend [the fingerprint](../ledger/FORMAT.md#the-fingerprint). Any number of
 archivers may run at once, and one that stops at any point leaves nothing to repair. `put_many` copies up to 1,024 keys in one write.
 
 Set its `first_range_only`, since you must [know each range that took a copy](#after-a-recovery). Its result's `number` then counts the keys written. **Send the rest again before you delete any original.**

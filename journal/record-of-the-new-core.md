@@ -56,7 +56,7 @@ The other flags asked for more than the manual promises:
 
 | Flag | Evidence |
 |---|---|
-| `Reconcile` missed records of declines, in `test/blackbox` | Its clerk archived declines without [listing them](../docs/formats.md#lists-of-declines). The same happens on 0.4, and not once the clerk lists them. |
+| `Reconcile` missed records of declines, in `test/blackbox` | Its clerk archived declines without [listing them](../ledger/FORMAT.md#lists-of-declines). The same happens on 0.4, and not once the clerk lists them. |
 | Entries were dated a year ahead | Most clocks were. One such call began 32 ms after they had been put right. |
 | Eight holds expired early, by about 130 ms in the five that were read | Seven were beside a region's fault, a delay of 250 ms in those that were read, and one came just after a node had been stopped for 254 ms at a time. That fits an error of half a one-sided delay in the cluster's clock, and clocks may differ by 250 ms. |
 | A hold counted after its expiry, and resumed watches reported an earlier revision | These are the first record's two cases. |

@@ -12,8 +12,8 @@ import (
 	"tallybrook.example/leasekeeper/internal/rules/account"
 )
 
-// What follows REGION/{NNNNNNNN in a merchant's keys. docs/formats.md
-// specifies their values, and the batches that write them.
+// What follows REGION/{NNNNNNNN in a merchant's keys. FORMAT.md
+// specifies their values.
 const (
 	// The live keys share one key group, so one batch can use them all.
 	headKey     = account.HeadKey

@@ -83,7 +83,7 @@ func TestATransferPostsEachLegOnceHoweverLateItIsRepeated(t *testing.T) {
 	s.wantBalances(0, 940, 60)
 	paid, err := l.Lookup(ctx, buyer, "a")
 	check(t, err)
-	// The name is the vector of docs/formats.md.
+	// The name is the vector of FORMAT.md.
 	if got, err := l.Lookup(ctx, shop, "a"); err != nil || string(got.Data) != "beans" || got.Transfer != paid.Transfer || got.Transfer != "38f2642927abf2260906da4efbe8a43d" {
 		t.Errorf("the legs are %+v and %+v, %v", paid, got, err)
 	}

@@ -33,7 +33,7 @@ The count stays, since it also covers records that are still in the group.
 ## Cost
 
 Posts are unchanged. A round of archiving that has declines takes two more writes to the group, a few reads, and a write for each 200 declines, during its pause of 300 ms. An archived decline takes twice its ID's length more.
-`Reconcile` takes three reads for each, 200 at a time. A merchant whose archive has lost a list refuses posts, even if the records are there. Archivers in other languages must [write the lists](../../docs/formats.md#lists-of-declines).
+`Reconcile` takes three reads for each, 200 at a time. A merchant whose archive has lost a list refuses posts, even if the records are there. Archivers in other languages must [write the lists](../../ledger/FORMAT.md#lists-of-declines).
 
 ## Tests
 

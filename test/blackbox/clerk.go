@@ -28,7 +28,7 @@ const (
 	headFields
 )
 
-// clerk posts and archives for one merchant by docs/formats.md and journal/ledger-batches.md alone. It races package
+// clerk posts and archives for one merchant by ledger/FORMAT.md and journal/ledger-batches.md alone. It races package
 // ledger under the same IDs, so a step that they leave out shows as a double post.
 // Holders refuse its new entries once the upgrade from 0.4 is final, but not its repeats or declines.
 type clerk struct {

@@ -2,7 +2,7 @@
 //
 // The account's leaseholder runs these rules on the key group, between the range's other writes.
 // They decide all that the group alone can. For the rest they name an obstacle and change nothing,
-// and package ledger clears it. docs/formats.md specifies what is stored.
+// and package ledger clears it. ledger/FORMAT.md specifies what is stored.
 package account
 
 import (
