@@ -1,6 +1,6 @@
 # etcd's API over batches
 
-The task was to give etcd's answer or error for every field of its KV service, with no second path through the store. Each call becomes a batch and goes through the node's own `KV.Do`, so it shares that admission, routing and retrying. The rules came from reading etcd 3.7.4's `etcdserver/txn` and `v3rpc/key.go`, and are checked against a running etcd.
+The aim was to give etcd's answer or error for every field of its KV service, with no second path through the store. Each call becomes a batch and goes through the node's own `KV.Do`, so it shares that admission, routing and retrying. The rules came from reading etcd 3.7.4's `etcdserver/txn` and `v3rpc/key.go`, and are checked against a running etcd.
 
 ## The code for an unknown outcome
 

@@ -470,7 +470,7 @@ seen to fail. Nor have the two for a crash under overload, which measure gaps wi
 
 | Promise | Why not |
 |---|---|
-| The brief's scale, renewal cost, system ranges first in a storm, transfers behind 50 queued snapshots | The lab has seven nodes and small ranges. `lagging-transferee` does press every lease on a node that lags |
+| The intended scale, renewal cost, system ranges first in a storm, transfers behind 50 queued snapshots | The lab has seven nodes and small ranges. `lagging-transferee` does press every lease on a node that lags |
 | No request starts an acquisition | It cannot be seen from outside. Recovery with no traffic is checked instead |
 | The time limits after a fault that takes a majority, the traps among them | None is promised until it returns. After a flood and a power cut to all on two CPUs, leases were home 11.5 s after the restart began, and at 9097789 in 9.0 and 11.1 s |
 | The latency budgets, and the figures in `docs/performance.md` | The machine was shared |

@@ -14,7 +14,7 @@ One healthy peer was enough to be ready, and the region's nodes still heard each
 ## Fix
 
 A node is ready only if it hears a majority of at least one of its ranges. Otherwise `/readyz` says so, and it turns clients away.
-The cost was not measured. The reviewer's script then failed in its set-up, because it did not expect the health check's connection
+The cost was not measured. The script that had shown it then failed in its set-up, because it did not expect the health check's connection
 to be reset. Counting that as not serving, none of the three nodes passed either probe.
 
 ## Test
