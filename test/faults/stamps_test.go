@@ -40,6 +40,19 @@ func timeReads(ctx context.Context, read keyReader, callers int, length time.Dur
 	return waits, err
 }
 
+// stalledSyncs counts the node's syncs that were long enough for it to have said that it had stalled.
+func (c cluster) stalledSyncs(t *testing.T, n lab.Node) uint64 {
+	const stall = 50 * time.Millisecond
+	syncs := must(n.Metrics(c.ctx))(t)["leasekeeper_log_sync_seconds"].GetMetric()[0].GetHistogram()
+	var quick uint64
+	for _, bucket := range syncs.GetBucket() {
+		if bucket.GetUpperBound() <= stall.Seconds() {
+			quick = bucket.GetCumulativeCount()
+		}
+	}
+	return syncs.GetSampleCount() - quick
+}
+
 // readUsage returns the CPU time of all the nodes, and how many reads the holder has held.
 // A build that holds none has no such metric.
 func (c cluster) readUsage(t *testing.T, holder lab.Node) (cpu time.Duration, held float64, counted bool) {
@@ -69,11 +82,13 @@ func TestOnlyReadsThatBeginAtTheHolderWaitForAPeer(t *testing.T) {
 		{"etcd, at the holder", readByEtcd, true},
 	} {
 		// measure reports false if the lease moved meanwhile, as it may to even out the load.
+		// So it does if the holder's disk stalled, since its reads then go through a neighbour, which stamps them.
 		measure := func(callers int) bool {
 			holder, lease := c.settledHolder(t, probed)
 			home := must(c.InRegion(holder.Region))(t)
 			entry := home[slices.IndexFunc(home, func(id lab.NodeID) bool { return (id == holder.ID) == way.atHolder })]
 			read := way.reader(dialNode(t, must(c.Node(entry))(t)), probeKey)
+			stalls := c.stalledSyncs(t, holder)
 			must(timeReads(c.ctx, read, 1, 400*time.Millisecond))(t) // A new stream's samples are too young.
 
 			cpuBefore, heldBefore, _ := c.readUsage(t, holder)
@@ -86,6 +101,10 @@ func TestOnlyReadsThatBeginAtTheHolderWaitForAPeer(t *testing.T) {
 			n, share := len(waits), (held-heldBefore)/float64(len(waits))
 			t.Logf("%-20s %2d callers: %6d reads/s, median %6v, p99 %7v, %6v of the nodes' CPU each, %5.1f%% held", way.name, callers, n/2,
 				waits[n/2].Round(time.Microsecond), waits[n*99/100].Round(time.Microsecond), ((cpu - cpuBefore) / time.Duration(n)).Round(time.Microsecond), 100*share)
+			if way.atHolder && share < 1 && c.stalledSyncs(t, holder) > stalls {
+				t.Logf("%s: the holder's disk stalled", way.name)
+				return false
+			}
 			if !counted || !way.atHolder && share > 0.05 || way.atHolder && share < 1 {
 				t.Errorf("%s: %.1f%% of the reads were held", way.name, 100*share)
 			}
@@ -94,7 +113,7 @@ func TestOnlyReadsThatBeginAtTheHolderWaitForAPeer(t *testing.T) {
 		for _, callers := range []int{1, 32} {
 			for moves := 0; !measure(callers); moves++ {
 				if moves == 2 {
-					t.Fatalf("%s: the lease does not stay put", way.name)
+					t.Fatalf("%s: the reads do not stay at one holder", way.name)
 				}
 			}
 		}
