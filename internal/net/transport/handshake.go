@@ -72,8 +72,15 @@ func decodeHandshake(opening []byte, ours versions) (handshake, error) {
 		return handshake{}, err
 	}
 	h := handshake{newest: theirs.newest, stage: version.Stage{Floor: theirs.oldest}}
-	wire.Read(&r, &h.stage.Active)
+	// Release 0.4 leaves this out while its floor is that of an empty directory. It must then still be able to join.
+	unversioned := theirs.oldest <= version.V2
+	if !unversioned {
+		wire.Read(&r, &h.stage.Active)
+	}
 	h.addr, h.cluster = string(r.Bytes()), string(r.Bytes())
+	if unversioned && h.cluster != "" {
+		return handshake{}, refusal("the caller is a member at version %d, and this node needs version %d", theirs.oldest, ours.oldest)
+	}
 	wire.Read(&r, &h.from)
 	wire.Read(&r, &h.to)
 	var dismissed uint8

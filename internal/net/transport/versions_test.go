@@ -137,6 +137,19 @@ func TestANodeOfAnotherClusterDoesNotPassItsStageOn(t *testing.T) {
 	}
 }
 
+func TestAnEmptyNodeOfRelease04MayCallUntilTheUpgradeIsFinal(t *testing.T) {
+	const stranger, member = "\x04\x02\x03a:1\x00\x00\x00\x00\x00\x00\x00\x00", "\x04\x02\x03a:1\x01c\x01\x02\x00\x00\x00\x00\x00"
+	if h, err := decodeHandshake([]byte(stranger), supported); err != nil || h.addr != "a:1" {
+		t.Errorf("its handshake reads as %+v, %v", h, err)
+	}
+	if _, err := decodeHandshake([]byte(stranger), speaking(version.At(version.Latest))); err == nil {
+		t.Error("it got past the latest floor")
+	}
+	if _, err := decodeHandshake([]byte(member), supported); err == nil || !strings.Contains(err.Error(), "member at version 2") {
+		t.Errorf("a member of a cluster at version 2 got %v", err)
+	}
+}
+
 func FuzzDecodeHandshake(f *testing.F) {
 	h := handshake{addr: "a:1", cluster: "c", from: 1, to: 2, stage: version.At(version.Latest)}
 	f.Add(h.encode(previous))
