@@ -225,6 +225,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [time-table-0.5](time-table-0.5.md) | The same with short timeouts: false takeovers, a slower loss of a region, and a quicker return |
 | [time-table-0.5-rows](time-table-0.5-rows.md) | The same on more crowded hosts: pairs of slow nodes, a survivor that cannot follow, and the limit that CPU sets |
 | [time-table-0.5-fenced](time-table-0.5-fenced.md) | The same with fenced commits: quicker takeovers, quorums with no spare, full nodes that keep their leases, and the fee accounts' limit |
+| [time-table-0.5-final](time-table-0.5-final.md) | The same with the last build, made without cgo by mistake: the stalls that this caused, and what stands in the way of each target |
 | [two-builds-on-one-cluster](two-builds-on-one-cluster.md) | The worse figures were the hosts', and not the build's |
 | [a-thousand-nodes](a-thousand-nodes.md) | What gives way on 300 and 1,005 nodes with a core each |
 | [peers](peers.md) | 0.4's cost and failover beside TigerBeetle's and PostgreSQL's |
