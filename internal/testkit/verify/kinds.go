@@ -53,6 +53,8 @@ const (
 	// Nothing can tell that a holder and its clock peer were both frozen, and a node whose
 	// monotonic clock stops lists leases by its wall clock.
 	ofClocks
+	// A range with two rebooted replicas and a lost one rightly waits for an operator.
+	ofReboots
 )
 
 // hazard is one kind of fault.
@@ -175,7 +177,7 @@ var hazards = []hazard{
 	{kind: "stall-disk", draw: plain(lab.StallDisk), disables: true},
 	{kind: "slow-disk", draw: slowed(lab.SlowDisk)},
 	{kind: "full-disk", draw: plain(lab.FullDisk), exits: true},
-	{kind: "power-loss", restarts: true, draw: func(a aim) ([]lab.Fault, int) { return powerLoss(a.victim()), 1 }},
+	{kind: "power-loss", restarts: true, clash: ofReboots, draw: func(a aim) ([]lab.Fault, int) { return powerLoss(a.victim()), 1 }},
 	{kind: "corrupt", draw: plain(lab.Kill), script: wrongByte, harm: corrupted, restarts: true},
 	{kind: "bad-tables", script: badTables, clash: ofDisks, choose: func(a aim) []lab.NodeID { return a.some(1, len(a.cluster.Nodes)) }},
 	{kind: "late-mount", script: lateMount, clash: ofDisks, draw: func(a aim) ([]lab.Fault, int) {
@@ -191,7 +193,7 @@ var hazards = []hazard{
 	}},
 	{kind: "backup", script: backupEpisode, needsTraffic: true, choose: func(a aim) []lab.NodeID { return a.cluster.IDs() }},
 	{kind: "recover", script: recoverEpisode, alone: true, choose: func(a aim) []lab.NodeID { return a.cluster.IDs() }},
-	{kind: "split-crash", script: splitCrash, draw: func(a aim) ([]lab.Fault, int) {
+	{kind: "split-crash", script: splitCrash, clash: ofReboots, draw: func(a aim) ([]lab.Fault, int) {
 		// Slow syncs widen the moments at which only some of a split is on the disk.
 		return []lab.Fault{{Kind: lab.SlowDisk, Nodes: a.victim(), By: a.between(0, 50*time.Millisecond)}}, 1
 	}},

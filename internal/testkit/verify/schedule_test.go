@@ -86,6 +86,12 @@ func TestNoRoundRisksAMajoritysData(t *testing.T) {
 			if len(harmed) > 1 {
 				t.Fatalf("seed %d: %v harms the disks of %v", seed, p, harmed)
 			}
+			has := func(kind Kind) bool {
+				return slices.ContainsFunc(p.strikes, func(st strike) bool { return st.kind == kind })
+			}
+			if len(harmed) > 0 && has("power-loss") && has("split-crash") {
+				t.Fatalf("seed %d: %v may reboot two replicas beside a lost one, which waits for an operator", seed, p)
+			}
 			region, _ := s.cluster.InRegion(s.cluster.Nodes[append(disabled, 1)[0]-1].Region)
 			if p.timed && len(disabled) > spare && !slices.Equal(disabled, region) {
 				t.Fatalf("seed %d: %v is timed, and may leave a range no majority", seed, p)
