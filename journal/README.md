@@ -210,6 +210,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [outside-check](outside-check.md) | The same for transfers, holds, feeds, restores and upgrades, which found three wrong answers, and a second check after their fixes |
 | [record-of-the-new-core](record-of-the-new-core.md) | The same for our own Raft, short promises and half-upgraded clusters, and a review that found a lost write |
 | [record-of-fenced-commits](record-of-fenced-commits.md) | The same for fenced commits, moves that keep serving, merges, retention and the new payments, and a planted bug that it missed |
+| [record-of-0.5](record-of-0.5.md) | The same at the last commit, with closed periods, encryption and recoveries, and why an hour of `verify` stopped in its 55th minute |
 | [old-bugs-on-0.5](old-bugs-on-0.5.md) | The programs that showed the bugs of 0.1 to 0.3, run again on real processes, and those that had to be adapted |
 | [planted-bugs](planted-bugs.md) | Safety rules removed one at a time, and which check noticed |
 | [stored-releases](stored-releases.md) | The stored clusters of 0.3 and 0.4, and an attempt to break `--migrate` |
