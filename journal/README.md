@@ -212,6 +212,7 @@ their day. [docs/](../docs) describes the present, and [standard-words](standard
 | [record-of-fenced-commits](record-of-fenced-commits.md) | The same for fenced commits, moves that keep serving, merges, retention and the new payments, and a planted bug that it missed |
 | [record-of-0.5](record-of-0.5.md) | The same at the last commit, with closed periods, encryption and recoveries, and why an hour of `verify` stopped in its 55th minute |
 | [old-bugs-on-0.5](old-bugs-on-0.5.md) | The programs that showed the bugs of 0.1 to 0.3, run again on real processes, and those that had to be adapted |
+| [last-checks-of-0.5](last-checks-of-0.5.md) | Ten thousand seeds, of which four missed a time limit, and an hour of steady load in which memory grew |
 | [planted-bugs](planted-bugs.md) | Safety rules removed one at a time, and which check noticed |
 | [stored-releases](stored-releases.md) | The stored clusters of 0.3 and 0.4, and an attempt to break `--migrate` |
 | [checking-ledger-answers](checking-ledger-answers.md) | Checking every answer of the ledger workload |
